@@ -40,6 +40,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Settling a key](settle.md)
 - [Out-of-order versions](versions.md)
 - [Forgetting by a version floor](version-floor.md)
+- [Remembering a delete by filter](remembered-filters.md)
 - [Moving versions with an export](exporting-versions.md)
 - [Writes by filter, sums and preconditions](writes-by-filter.md)
 - [Skipping invalid lines, and backfills](skipping-invalid-lines.md)

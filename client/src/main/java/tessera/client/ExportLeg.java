@@ -84,6 +84,14 @@ final class ExportLeg implements AutoCloseable {
       upcoming = line.substring(0, cursorEnd) + "}";
       return new Item(listing(line.substring(cursorEnd + EARLY.length(), line.length() - 1)));
     }
+    if (json.has("deleted_filter")) {
+      upcoming = Reply.JSON.createObjectNode().set("cursor", json.path("cursor")).toString();
+      String id = json.path("deleted_filter").toString();
+      return new Item(
+          new Listing(
+              Reply.JSON.createObjectNode().put("id", id).toString(),
+              Versions.ofFilter(json.required("version").asLong())));
+    }
     if (json.has("cursor")) {
       return new Cursor(json.path("cursor").asString());
     }

@@ -84,7 +84,11 @@ public final class Operation {
     return of("", line.set("set", changesIn(changes)));
   }
 
-  /** Deletes every listing that the filter selects, at one snapshot. */
+  /**
+   * Deletes every listing that the filter selects, at one snapshot. With a {@link #version}, a
+   * filter of exact values also keeps out the older puts that come later. So to replace a product's
+   * listings, send a put of each and this, all with one version, in one batch.
+   */
   public static Operation deleteWhere(Filter filter) {
     return of("delete_where", "", tree(filter));
   }

@@ -906,7 +906,16 @@ components:
           properties:
             restore: {$ref: "#/components/schemas/Change"}
             versions: {$ref: "#/components/schemas/Versions"}
-        - {type: object, required: [delete_where], properties: {delete_where: {$ref: "#/components/schemas/Conditions"}}}
+        - type: object
+          description: With a `version`, a filter of exact values is remembered, and an older put that it selects is `stale`.
+          required: [delete_where]
+          properties:
+            delete_where: {$ref: "#/components/schemas/Conditions"}
+        - type: object
+          description: An export's `deleted_filter`, beside its `version`. It is remembered, and deletes nothing.
+          required: [restore_filter]
+          properties:
+            restore_filter: {$ref: "#/components/schemas/Conditions"}
         - type: object
           required: [patch_where]
           properties:
@@ -1289,6 +1298,8 @@ components:
           required: [cursor]
           properties:
             cursor: {type: string}
+            deleted_filter: {$ref: "#/components/schemas/Conditions"}
+            version: {type: integer, format: int64, description: "With `deleted`, that of the `delete_where` whose filter is remembered as `deleted_filter`."}
             early:
               type: object
               description: With `deleted`, an absent listing whose patches wait for its put. The cursor follows it.

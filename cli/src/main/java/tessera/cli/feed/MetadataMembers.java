@@ -123,6 +123,18 @@ public final class MetadataMembers {
       throw unmappable(FieldMapping.ID);
     }
     JsonNode versions = Cells.readTyped(JsonValues.text(row.get(VERSIONS)));
+    if (versions.has("filter")
+        && Cells.readTyped(JsonValues.text(row.path(DELETED))) instanceof ObjectNode filter) {
+      ObjectNode renamed = row.objectNode();
+      filter.forEachEntry(
+          (name, value) -> {
+            String field = versionedAs(name, names);
+            if (field.equals(FieldMapping.DROPPED) || renamed.replace(field, value) != null) {
+              throw unmappable(name);
+            }
+          });
+      row.put(DELETED, renamed.toString());
+    }
     for (String part : List.of("fields", "origins", "held")) {
       if (versions.path(part) instanceof ObjectNode byName) {
         ObjectNode renamed = row.objectNode();

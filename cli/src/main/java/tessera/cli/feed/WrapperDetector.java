@@ -59,6 +59,7 @@ final class WrapperDetector {
     }
     row.propertyStream()
         .filter(member -> !isAttributes(member.getKey()))
+        .filter(member -> !member.getKey().equals(MetadataMembers.DELETED))
         .forEach(member -> look(line, member.getKey(), member.getValue(), false));
   }
 

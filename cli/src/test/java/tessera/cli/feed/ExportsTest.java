@@ -189,6 +189,19 @@ class ExportsTest {
   }
 
   @Test
+  void aRememberedFilterIsRestoredAndFollowsAMap() throws IOException {
+    String row =
+        """
+        {"tessera:deleted":"{\\"%s\\":\\"s7\\"}","tessera:versions":{"deleted":true,"filter":true,"whole":3}}
+        """;
+    run.of("a.ndjson", row.formatted("shop") + row.formatted("title"), "--map=shop=seller");
+    assertThat(run.operations)
+        .singleElement()
+        .hasToString("{\"restore_filter\":{\"seller\":\"s7\"},\"version\":3}");
+    assertThat(run.said()).contains("line 2", "restore_filter");
+  }
+
+  @Test
   void aDeleteWithoutAVersionRemovesNothingThoughItsFieldsAreDropped() throws IOException {
     run.of(
         "a.ndjson",

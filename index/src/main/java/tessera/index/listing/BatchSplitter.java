@@ -73,11 +73,13 @@ public final class BatchSplitter {
 
   private void add(Line line, LineTarget target) {
     BytesRef id = target.id();
-    if (id == null) {
+    int hash = id == null ? 0 : Partitioner.hash(id);
+    if (id != null) {
+      idHashes.add(hash);
+    }
+    if (id == null || ExactFilter.isKey(id)) {
       IntStream.range(0, partitions).forEach(partition -> give(line, partition));
     } else {
-      int hash = Partitioner.hash(id);
-      idHashes.add(hash);
       give(line, Partitioner.partitionOf(hash, partitions));
     }
     onlyDeletes &= target.deletes();

@@ -71,6 +71,30 @@ public final class FieldVersions {
     return new FieldVersions(isEarly ? EARLY : whole, newer);
   }
 
+  /** For {@link FilterRows}. No version is below the whole one. */
+  static FieldVersions ofNames(long whole, Map<String, Long> versions) {
+    SortedMap<String, Newer> newer = new TreeMap<>();
+    versions.forEach(
+        (name, it) -> newer.put(name, new Newer(new Stamp(it, null), StoredMember.NONE)));
+    return new FieldVersions(new Stamp(whole, null), newer);
+  }
+
+  Map<String, Long> versionsByName() {
+    Map<String, Long> versions = new TreeMap<>();
+    newer.forEach((name, field) -> versions.put(name, field.stamp.version()));
+    return versions;
+  }
+
+  /** That of the last put or delete. It is negative if none had one. */
+  public long wholeVersion() {
+    return whole.version();
+  }
+
+  /** That of a field or an attribute. */
+  public long versionOf(String name, Schema schema) {
+    return of(StoredMember.escape(name), schema).version();
+  }
+
   /** Whether a put or a delete would be newer in any field. */
   public boolean admits(Stamp stamp, boolean winsTies) {
     return wins(stamp, whole, winsTies);

@@ -24,14 +24,16 @@ import tessera.index.schema.Schema;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
 
 /** Makes an operation of one line of a batch, in one pass. Used once. */
 final class LineReader implements AutoCloseable {
+  static final String RESTORE_FILTER = "restore_filter";
   static final List<String> VERBS =
-      List.of("put", "patch", "delete", "patch_where", "delete_where", "restore");
+      List.of("put", "patch", "delete", "patch_where", "delete_where", "restore", RESTORE_FILTER);
   private static final List<String> RESTORE_PARTS = List.of("restore", "versions", "misfits");
   private static final String SHAPE =
-      "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\", \"delete_where\" or \"restore\","
+      "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\", \"delete_where\", \"restore\" or \"restore_filter\","
           + " and perhaps a \"version\", an \"or_equal\", an \"origin\", an \"if\", an \"add\", a \"set\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
 
   /** A listing with room for its wrapping. Only a restore may be longer. */
@@ -148,6 +150,9 @@ final class LineReader implements AutoCloseable {
     if (parser.nextToken() != null) {
       throw INVALID_REQUEST.because("holds more than one JSON value");
     }
+    if (verb.equals(RESTORE_FILTER)) {
+      return restoreFilter(line);
+    }
     Collections.sort(members);
     if (verb.equals("restore") || restored != null) {
       return restore(line);
@@ -201,6 +206,23 @@ final class LineReader implements AutoCloseable {
     origin = restored.whole().origin();
     Operation plain = plain(restored.isDeleted() ? "delete" : "put", line, key());
     return new Operation.Dependent(plain, null, null, null, versions, false);
+  }
+
+  /** It restores the filter's row of versions, as if that were of a deleted listing. */
+  private Operation restoreFilter(int line) {
+    if (version < 0 || partCount != 2) {
+      throw INVALID_REQUEST.because("\"restore_filter\" needs a \"version\", and nothing else");
+    }
+    JsonNode given = Json.read(Objects.requireNonNull(where));
+    List<ExactFilter> filters = ExactFilter.allIn(given, schema);
+    if (filters.size() != 1 || !Json.MAPPER.readTree(filters.getFirst().toString()).equals(given)) {
+      throw INVALID_REQUEST.because(
+          "restore_filter: must give one value for each of some ids, keywords, attributes, integers or booleans, as an export does");
+    }
+    ExactFilter filter = filters.getFirst();
+    byte[] row = FilterRows.after(FieldVersions.NONE, filter, version, true).encode(schema);
+    return new Operation.Dependent(
+        plain("delete", line, filter.key()), null, null, null, row, false);
   }
 
   private Operation plain(String name, int line, byte[] key) {
@@ -299,7 +321,7 @@ final class LineReader implements AutoCloseable {
               .formatted(verb == null ? "operation" : "member", Json.excerpt(name), SHAPE));
     }
     verb = name;
-    if (name.endsWith("_where")) {
+    if (name.endsWith("_where") || name.equals(RESTORE_FILTER)) {
       parser.nextToken();
       where = object(name);
     } else {

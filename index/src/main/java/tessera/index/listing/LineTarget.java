@@ -19,7 +19,8 @@ import tools.jackson.core.ObjectReadContext;
  * What a line of a batch acts on, read no further than its id. That is enough, since {@link
  * LineReader} refuses a line with a second operation or a second id.
  *
- * @param id null if it selects listings by a filter
+ * @param id null if it selects listings by a filter, and {@linkplain ExactFilter#isKey a key} if it
+ *     restores one
  */
 record LineTarget(@Nullable BytesRef id, boolean deletes, boolean patches) {
   private static final BytesRef PUT = new BytesRef("put");
@@ -78,6 +79,9 @@ record LineTarget(@Nullable BytesRef id, boolean deletes, boolean patches) {
       parser.nextToken();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         if (parser.nextToken() == JsonToken.START_OBJECT && LineReader.VERBS.contains(name)) {
+          if (name.equals(LineReader.RESTORE_FILTER)) {
+            return new LineTarget(new BytesRef(FilterRows.shapesKey()), false, false);
+          }
           boolean deletes = name.startsWith("delete");
           boolean patches = name.startsWith("patch");
           return name.endsWith("_where")

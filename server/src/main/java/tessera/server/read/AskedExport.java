@@ -83,7 +83,8 @@ final class AskedExport {
             export,
             export.placeOf(wanted.after()),
             limiter,
-            new ExportLines.Asked(wanted.decisions(), share));
+            new ExportLines.Asked(
+                wanted.decisions(), share, ask.partition(), read.partitionCount()));
     long endNanos = System.nanoTime() + SHARE_NANOS;
     try (SearchMemory.Account account = memory.open()) {
       Runnable check =

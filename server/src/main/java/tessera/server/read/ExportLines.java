@@ -10,8 +10,12 @@ import tessera.cluster.gather.ExportShare;
 import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.io.GracePeriods;
+import tessera.index.listing.ExactFilter;
 import tessera.index.listing.FieldVersions;
+import tessera.index.listing.FilterRows;
 import tessera.index.listing.MisfitFinder;
+import tessera.index.listing.Partitioner;
+import tessera.index.schema.Schema;
 import tessera.index.search.ExportScan;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
@@ -30,7 +34,7 @@ final class ExportLines implements ExportText {
 
   /** For a gatherer: the share gets the lines, and the gatherer counts them and ends them. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Asked(byte[] decisions, ExportShare share) {}
+  record Asked(byte[] decisions, ExportShare share, int partition, int partitions) {}
 
   private final ExportRequest request;
   private final ParsedExport.Extras extras;
@@ -208,7 +212,9 @@ final class ExportLines implements ExportText {
     if (own == null) {
       return;
     }
-    if (own.isEarly()) {
+    if (ExactFilter.isKey(next.id())) {
+      appendFilter(own, next, versions.schema());
+    } else if (own.isEarly()) {
       // It is no delete, so it rides on a cursor's line, where a reader that knows only listings
       // and deletes passes over it.
       marks.openCursor(next.encode()).append(",\"early\":");
@@ -219,6 +225,20 @@ final class ExportLines implements ExportText {
       openAbsent(own, next.id());
       closeListing(next::encode);
     }
+  }
+
+  /** It rides on a cursor's line too. Every partition has it, and one sends it. */
+  private void appendFilter(FieldVersions row, Tombstone place, Schema schema) {
+    if (asked != null && Partitioner.partitionOf(place.id(), asked.partitions) != asked.partition) {
+      return;
+    }
+    FilterRows.filterOf(row, schema)
+        .ifPresent(
+            filter -> {
+              marks.openCursor(place.encode()).append(",\"deleted_filter\":");
+              slice.json().append(new BytesRef(filter + ",\"version\":" + row.newest() + "}\n"));
+              endEntry(/* counts= */ false, place::encode);
+            });
   }
 
   private void openAbsent(FieldVersions versions, BytesRef absent) {

@@ -67,6 +67,10 @@ final class ExportVersions {
     this.schema = schema;
   }
 
+  Schema schema() {
+    return schema;
+  }
+
   /** The versions of a listing that exists, if it has any. */
   @Nullable FieldVersions ofListing(BytesRef id) {
     return find(bytesOf(id), /* deleted= */ false);

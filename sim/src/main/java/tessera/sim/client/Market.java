@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
@@ -83,10 +84,15 @@ final class Market {
     }
   }
 
-  /** Lets some batches have filters, amounts and preconditions from now on. */
+  /**
+   * Lets some batches have filters, amounts and preconditions, or replace a product, from now on.
+   */
   void allowDependentLines() {
-    batches.withDependentLines(
-        dice.pick(List.of(0.0, 0.15, 0.5)), true, part -> suits(part, cluster.layout().schema()));
+    double share = dice.pick(List.of(0.0, 0.15, 0.5));
+    Predicate<JsonNode> suitsSchema = part -> suits(part, cluster.layout().schema());
+    batches
+        .withDependentLines(share, true, suitsSchema)
+        .withProducts(suitsSchema.test(Json.object().put("seller", "")) ? share / 2 : 0);
   }
 
   /** Takes out of a query what names a field that the schema lacks. */

@@ -234,6 +234,11 @@ public final class Repartition {
               .formatted(source.partition, oldPartitions));
     }
     StoredSegment placed = segment.delete(misplaced);
+    if (segment.id().kind() == PartId.Kind.VERSIONS
+        && oldPartitions > 1
+        && !source.equals(sources.get(1))) {
+      placed = placed.delete(ForeignIds.sharedPositionsIn(placed)); // The first has them all.
+    }
     boolean areAllOwn = oldPartitions % group.partitions() == 0;
     return areAllOwn ? placed : placed.delete(ForeignIds.positionsIn(placed, group));
   }

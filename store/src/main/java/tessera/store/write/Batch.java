@@ -3,10 +3,12 @@ package tessera.store.write;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.BatchShare;
 import tessera.index.listing.BatchSplitter;
+import tessera.index.listing.ExactFilter;
 import tessera.index.listing.OnInvalid;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Overlay;
@@ -25,7 +27,7 @@ public final class Batch {
   public final List<Line> lines;
 
   /** Whether any line has a {@link DependentOperation}. */
-  final boolean hasRules;
+  public final boolean hasRules;
 
   private final boolean isBulk;
   private final int rewrites;
@@ -83,6 +85,16 @@ public final class Batch {
     /** The versions that it restores, if it does. */
     public byte @Nullable [] restored() {
       return rule == null ? null : rule.restored();
+    }
+
+    /** Those that it has remembered if it has a version, and otherwise forgotten. */
+    public List<ExactFilter> filters() {
+      return rule == null ? List.of() : rule.filters();
+    }
+
+    /** Whether it only restores a remembered filter, and so concerns no listing. */
+    public boolean restoresFilter() {
+      return restored() != null && ExactFilter.isKey(new BytesRef(id.bytes()));
     }
 
     public boolean hasVersions() {
@@ -220,7 +232,7 @@ public final class Batch {
       BatchShare share = source.share;
       if (share != null) {
         lines.stream()
-            .filter(line -> line.where() == null)
+            .filter(line -> line.where() == null && !line.restoresFilter())
             .forEach(line -> share.requireOwn(line.id.bytes()));
       }
       return new Batch(source, schema, lines, null, reader.heapBytes(), rejected, null, 0);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tessera.index.listing.ExactFilter;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
 import tessera.index.listing.Origin;
@@ -118,6 +119,9 @@ final class BatchReader {
       requireAtMost(filterValues, MAX_FILTER_VALUES, "values in all its filters");
       requireAtMost(selectingLines, MAX_SELECTING_LINES, "of delete_where and patch_where");
       otherBytes += LINE_BYTES + (long) FILTER_VALUE_BYTES * rule.valueCount();
+      for (ExactFilter filter : rule.filters()) {
+        otherBytes += 2L * LINE_BYTES + PATCH_COPIES * filter.chars();
+      }
     }
     Origin origin = plain.origin();
     otherBytes += LINE_BYTES + plain.id().length + (origin == null ? 0 : origin.heapBytes());

@@ -3,9 +3,14 @@ package tessera.store.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.listing.ExactFilter;
+import tessera.index.listing.FieldVersions;
+import tessera.index.listing.FilterRows;
 import tessera.index.listing.Increments;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
@@ -18,13 +23,15 @@ import tessera.index.search.request.ListingFilter;
  * @param where selects its listings, if it names none
  * @param precondition must hold for each of its listings
  * @param restored see {@link Operation.Dependent}, also for {@code forgets}
+ * @param filters those that it remembers or forgets
  */
 public record DependentOperation(
     @Nullable ListingFilter where,
     @Nullable Precondition precondition,
     @Nullable Increments increments,
     byte @Nullable [] restored,
-    boolean forgets) {
+    boolean forgets,
+    List<ExactFilter> filters) {
   static DependentOperation of(Operation.Dependent operation, Schema schema) {
     String verb = operation.plain() instanceof Operation.Delete ? "delete_where" : "patch_where";
     try {
@@ -41,14 +48,15 @@ public record DependentOperation(
           precondition(operation, schema),
           operation.increments(),
           operation.restored(),
-          operation.forgets());
+          operation.forgets(),
+          exactFilters(operation, schema));
     } catch (Refusal refusal) {
       throw refusal.at("line " + operation.line());
     }
   }
 
   int valueCount() {
-    return (where == null ? 0 : where.valueCount())
+    return Math.max(where == null ? 0 : where.valueCount(), filters.size())
         + (precondition == null ? 0 : precondition.valueCount());
   }
 
@@ -78,6 +86,24 @@ public record DependentOperation(
     } catch (Refusal refusal) {
       String id = Json.excerpt(new String(line.id().bytes(), UTF_8));
       throw refusal.at("line " + line.operation().line() + ": listing " + id);
+    }
+  }
+
+  private static List<ExactFilter> exactFilters(Operation.Dependent operation, Schema schema) {
+    byte[] restored = operation.restored();
+    if (restored != null && ExactFilter.isKey(new BytesRef(operation.id()))) {
+      FieldVersions row = FieldVersions.decode(new BytesRef(restored), schema);
+      return List.of(FilterRows.filterOf(row, schema).orElseThrow());
+    }
+    byte[] where = operation.where();
+    try {
+      return where != null
+              && operation.plain() instanceof Operation.Delete
+              && (operation.version() != Operation.UNVERSIONED || operation.forgets())
+          ? ExactFilter.allIn(Json.read(where), schema)
+          : List.of();
+    } catch (Refusal refusal) {
+      throw refusal.at("delete_where");
     }
   }
 

@@ -50,7 +50,9 @@ public final class Checker {
     List<Read> reads = history.reads();
     Set<Long> configSeqs = new HashSet<>(history.configSeqs());
     if (history.earlierFormats().isPresent()) {
-      configSeqs.add(seqOfRise(history.earlierFormats().get()));
+      long rise = seqOfRise(history.earlierFormats().get());
+      configSeqs.add(rise);
+      oracle.rememberNoFiltersBefore(rise);
     }
     Commits commits = new Commits(writes, configSeqs, history.seqJumps(), findings);
     Handles handles = new Handles(writes, reads);

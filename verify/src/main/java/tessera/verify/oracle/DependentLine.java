@@ -19,7 +19,8 @@ record DependentLine(ObjectNode json, Schema schema) {
   private static final double PLAIN_FLOATS_BELOW = 1e15;
 
   static boolean isOne(JsonNode line) {
-    return Stream.of("delete_where", "patch_where", "if", "add").anyMatch(line::hasNonNull);
+    return Stream.of("delete_where", "patch_where", "restore_filter", "if", "add")
+        .anyMatch(line::hasNonNull);
   }
 
   /** The filter that selects its listings; nothing if it names one. */
@@ -38,12 +39,13 @@ record DependentLine(ObjectNode json, Schema schema) {
    */
   ObjectNode plain(String id) {
     ObjectNode line = json.deepCopy();
-    if (line.has("delete_where")) {
+    if (line.has("delete_where") || line.has("restore_filter")) {
       line.putObject("delete").put("id", id);
     } else if (line.has("patch_where")) {
       line.putObject("patch").put("id", id).setAll(line.withObjectProperty("set"));
     }
-    return line.without(List.of("delete_where", "patch_where", "set", "if", "add"));
+    return line.without(
+        List.of("delete_where", "patch_where", "restore_filter", "set", "if", "add"));
   }
 
   Set<String> added() {

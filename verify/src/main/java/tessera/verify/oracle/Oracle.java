@@ -109,6 +109,8 @@ public final class Oracle {
   private final NavigableMap<Long, JsonNode> synonymsBySeq = new TreeMap<>();
   private final Set<Long> seqsThatHoldNoPatch = new HashSet<>();
   private final NavigableMap<Long, Long> floorsBySeq = new TreeMap<>(Map.of(0L, 0L));
+  private RememberedFilters filters = new RememberedFilters();
+  private long firstSeqThatRemembersFilters;
   private boolean isFromFirstRelease;
   private long seq;
 
@@ -141,6 +143,11 @@ public final class Oracle {
   /** These batches forget a versioned patch of an absent listing, as earlier releases did. */
   public void holdNoPatchesAt(Set<Long> seqs) {
     seqsThatHoldNoPatch.addAll(seqs);
+  }
+
+  /** Before the formats rose past those of 0.5.0, a delete by filter left only tombstones. */
+  public void rememberNoFiltersBefore(long rise) {
+    firstSeqThatRemembersFilters = rise;
   }
 
   /** Until a re-index, such a cluster counts the matches of {@code most} within the filters. */
@@ -231,6 +238,7 @@ public final class Oracle {
       return false;
     }
     Map<String, Stamps> before = new HashMap<>();
+    RememberedFilters filtersBefore = filters.copy();
     long floor = floorAt(seq++);
     Application trial =
         new Application(
@@ -242,6 +250,7 @@ public final class Oracle {
         .filter(Objects::nonNull)
         .forEach(versions -> versions.dropFrom(seq));
     stampsById.putAll(before);
+    filters = filtersBefore;
     seq--;
     return trial.isRefused;
   }
@@ -264,6 +273,7 @@ public final class Oracle {
       this.floor = floor;
       this.batch = batch;
       this.beforeChanging = beforeChanging;
+      filters.forgetBelow(floor);
       batch.lines.forEach(this::run);
     }
 
@@ -280,10 +290,18 @@ public final class Oracle {
         restore(line, line.restore);
         return;
       }
+      if (dependent != null && dependent.json().has("restore_filter")) {
+        if (!line.isBelow(floor)) {
+          JsonNode filter = dependent.json().get("restore_filter");
+          filters.remember(filter, line.version().orElseThrow(), true, schemaAt(seq));
+        }
+        return;
+      }
       if (dependent == null || dependent.where().isEmpty()) {
         isRefused |= !canBeJudged(line);
         noteIfMissing(line);
-        if (!runPlain(dependent == null ? line : resolve(dependent, id))) {
+        if (!runPlain(dependent == null ? line : resolve(dependent, id))
+            || deleteIfFiltered(line, /* isRestore= */ false)) {
           stale.add(id);
         }
         return;
@@ -294,6 +312,38 @@ public final class Oracle {
           selection(new Snapshot(seq), seq, request, Filters.ofWrite(schemaAt(seq))).matches();
       selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
       matched.add(selected.size());
+      if (line.forgets) {
+        filters.forget(request.get("filter"), schemaAt(seq));
+      } else if (line.verb.equals("delete") && seq >= firstSeqThatRemembersFilters) {
+        line.version.ifPresent(
+            version -> filters.remember(request.get("filter"), version, false, schemaAt(seq)));
+      }
+    }
+
+    /** After a put that was newer, deletes its listing if a still newer filter selected it. */
+    private boolean deleteIfFiltered(Line put, boolean isRestore) {
+      if (!put.verb.equals("put") || put.version.isEmpty()) {
+        return false;
+      }
+      Schema schema = schemaAt(seq);
+      Item listing = Objects.requireNonNull(find(seq, put.members.id()));
+      Item sent = attributes().gathered(put.members, put.names);
+      Stamps stamps = Objects.requireNonNull(stampsById.get(listing.id()));
+      boolean isSelected =
+          filters.anyAbove(
+              put.version.getAsLong(),
+              isRestore,
+              (wanted, version) -> {
+                boolean isPatchedSince = stamps.of(wanted.name(), attributes()) >= version;
+                return !(isPatchedSince && isRestore)
+                    && Filters.ofWrite(schema)
+                        .entry(wanted.name(), wanted.value())
+                        .test(under(schema, isPatchedSince ? sent : listing));
+              });
+      if (isSelected) {
+        apply("delete", List.of(), listing, listing);
+      }
+      return isSelected;
     }
 
     private Line resolve(DependentLine dependent, String id) {
@@ -331,9 +381,13 @@ public final class Oracle {
       isRefused |= existed && restore.needsAbsence();
       boolean isNewer = false;
       if (canBeJudged(line)) {
-        for (Line step : line.steps) {
+        boolean isFirstNewer = !line.steps.isEmpty() && runPlain(line.steps.getFirst());
+        isNewer = isFirstNewer;
+        for (Line step : line.steps.stream().skip(1).toList()) {
           isNewer |= runPlain(step);
         }
+        isNewer &=
+            !(isFirstNewer && deleteIfFiltered(line.steps.getFirst(), /* isRestore= */ true));
       } else {
         isRefused |=
             existed

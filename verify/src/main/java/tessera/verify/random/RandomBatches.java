@@ -3,6 +3,7 @@ package tessera.verify.random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.verify.random.Values.NODES;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class RandomBatches {
   private static final List<List<String>> PRICE_OR_STOCK =
       List.of(List.of("price"), List.of("stock"), List.of("price", "stock"));
   private static final List<String> ATTRIBUTES = List.of("colour", "size.eu", "27\"");
+  private static final List<String> SELLERS = List.of("Acme", "a", "é");
   private static final List<String> WHOLE_AMOUNTS = List.of("-1", "1", "0", "2.0");
   private static final List<String> AMOUNTS = List.of("-1", "0.1", "2.50", "1e1");
   private static final List<String> NOTES =
@@ -58,6 +60,8 @@ public final class RandomBatches {
   private boolean mayRestore;
   private boolean mayWinTies;
   private boolean hasAttributes;
+  private boolean mayRestoreFilters;
+  private double productShare;
   private Predicate<JsonNode> isInSchema = _ -> true;
 
   /** Draws on {@code idCount} ids, of which about three quarters come to exist at any time. */
@@ -85,6 +89,18 @@ public final class RandomBatches {
    */
   public RandomBatches withRestores() {
     mayRestore = true;
+    return this;
+  }
+
+  /** Makes this share of the batches replace all the listings of a seller, under one version. */
+  public RandomBatches withProducts(double share) {
+    productShare = share;
+    return this;
+  }
+
+  /** Some of those have an export's filter in place of their delete. 0.5.0 refuses that. */
+  public RandomBatches withRestoredFilters() {
+    mayRestoreFilters = true;
     return this;
   }
 
@@ -127,7 +143,44 @@ public final class RandomBatches {
 
   /** The NDJSON body of a valid batch of 1 to {@code maxLines} lines. */
   public byte[] batch(int maxLines) {
-    return lines(1 + random.nextInt(maxLines)).getBytes(UTF_8);
+    int count = 1 + random.nextInt(maxLines);
+    return (productShare > 0 && random.nextDouble() < productShare ? product(count) : lines(count))
+        .getBytes(UTF_8);
+  }
+
+  /**
+   * All the listings that a seller is to have from a version on, as a product's variants are sent.
+   */
+  private String product(int lineCount) {
+    String seller = values.pick(SELLERS);
+    long version = version();
+    versionsDrawn += lineCount;
+    List<ObjectNode> lines = new ArrayList<>();
+    for (int i = 1; i < lineCount; i++) {
+      ObjectNode listing = Json.object().set("id", values.idValue());
+      fill(listing);
+      lines.add(Json.object().set("put", listing.put("seller", seller)));
+    }
+    ObjectNode filter = Json.object().put("seller", seller);
+    boolean isExported = mayRestoreFilters && values.oneIn(4);
+    if (!isExported && values.oneIn(4)) {
+      String field = values.pick(List.of("tags", "stock", "id"));
+      ObjectNode more =
+          Json.object()
+              .set(field, lines.isEmpty() ? null : lines.getFirst().path("put").get(field));
+      filter.setAll(more.hasNonNull(field) && isInSchema.test(more) ? more : Json.object());
+    }
+    lines.add(
+        values.oneIn(4) ? 0 : lines.size(),
+        Json.object().set(isExported ? "restore_filter" : "delete_where", filter));
+    boolean forgets = mayRestore && !isExported && values.oneIn(8);
+    StringBuilder batch = new StringBuilder();
+    for (ObjectNode line : lines) {
+      boolean isUnversioned = forgets && !line.has("put");
+      batch.append(isUnversioned ? line.put("forget", true) : line.put("version", version));
+      batch.append('\n');
+    }
+    return batch.toString();
   }
 
   /** A batch that must be refused whole, although all its lines but one are valid. */

@@ -101,6 +101,7 @@ final class Catalogue implements AutoCloseable {
     Map<Long, Schema> unreached = new HashMap<>();
     later.forEach(each -> unreached.put(Long.MAX_VALUE - unreached.size(), each));
     oracle = new Oracle(schema, unreached);
+    oracle.rememberNoFiltersBefore(formats.hasLog(Formats.SIXTH_LOG) ? 0 : Long.MAX_VALUE);
     firstSchema = schema;
     disk = FileDisk.open(directory);
     loop = new SteppedLoop(indexMemoryBytes);

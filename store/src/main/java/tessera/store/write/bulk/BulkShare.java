@@ -105,6 +105,7 @@ final class BulkShare {
   private final int from;
   private final int to;
   private final int stepSize;
+  private final boolean keepsFilters;
   private final long maxRowBytes;
   private final DiskState disk;
   private final WorkLimit work = new WorkLimit();
@@ -117,6 +118,7 @@ final class BulkShare {
     this.disk = disk;
     this.targets = targets;
     this.stepSize = stepSize;
+    keepsFilters = index == 0 && !targets.isDraft();
     base = targets.base();
     from = (int) ((long) targets.size() * index / count);
     to = (int) ((long) targets.size() * (index + 1) / count);
@@ -144,6 +146,9 @@ final class BulkShare {
    */
   BulkShare run(Indexer indexer) {
     Versioning.requireFiltersAboveFloor(targets.batch(), base);
+    if (keepsFilters) {
+      keepFilters();
+    }
     return SegmentAccess.of(
         Targets.segmentsOf(base),
         readers -> {
@@ -155,6 +160,16 @@ final class BulkShare {
           }
           return this;
         });
+  }
+
+  private void keepFilters() {
+    Versioning versioning = new Versioning(base, disk);
+    Versioning.Pending versions = versioning.new Pending(targets.filters(disk));
+    versions.keepFilters();
+    versions.accept();
+    hold(HeapBudget.BUILD_COPIES * versions.sizeBytes());
+    rows.addAll(versioning.rows());
+    versioning.addRemovalsTo(rowRemovals);
   }
 
   /** Which selected listing is met first depends on merges, and which is named must not. */
@@ -194,7 +209,7 @@ final class BulkShare {
       this.readers = readers;
       updater = new Updater(base, readers);
       versioning = new Versioning(base, disk);
-      versions = versioning.new Pending();
+      versions = versioning.new Pending(targets.filters(disk));
     }
 
     void run(Indexer indexer) {
@@ -293,7 +308,7 @@ final class BulkShare {
       Operation operation = line.operation();
       Operation admitted = versions.admit(line, now.exists() ? () -> updater.listingOf(now) : null);
       own.handleVersions(versions.takeRowBytes());
-      if (admitted == null && isNamed) {
+      if (isNamed && Versioning.isStale(operation, admitted)) {
         stale.put(operation.line(), new String(operation.id(), UTF_8));
       }
       if (!now.exists() && versions.neededListing(operation)) {

@@ -26,8 +26,11 @@ import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
 import tessera.store.segment.StoredSegment;
 import tessera.store.write.Batch;
+import tessera.store.write.DiskState;
 import tessera.store.write.ListingId;
 import tessera.store.write.flush.ListingChange;
+import tessera.store.write.version.DeletedFilters;
+import tessera.store.write.version.Versioning;
 
 /**
  * The listings that a bulk batch may change in one manifest: those that it names, and then those
@@ -55,7 +58,9 @@ final class Targets {
   /** Those of the draft that these complete, if they do. */
   private @Nullable Targets drafted;
 
+  private @Nullable DeletedFilters filters;
   private boolean indexesAll;
+  private boolean isDraft;
 
   /** For a job. */
   Targets(FilterSelection selection) {
@@ -95,9 +100,22 @@ final class Targets {
     return selection.batch;
   }
 
-  /** Leaves those that the batch names to its flush. Before any job has them. */
+  /** Leaves those that the batch names, and its filters' rows, to its flush. Before any job. */
   void dropNamed() {
     named.clear();
+    isDraft = true;
+  }
+
+  boolean isDraft() {
+    return isDraft;
+  }
+
+  /** For a job. Throws the batch's refusal if they cannot be remembered. */
+  synchronized DeletedFilters filters(DiskState disk) {
+    if (filters == null) {
+      filters = new Versioning(base, disk).filtersFor(batch());
+    }
+    return filters;
   }
 
   /** Jobs may call it at once, each for its own listings. */
@@ -217,7 +235,7 @@ final class Targets {
   private void findNamed() {
     Map<ListingId, List<Batch.Line>> byId = new LinkedHashMap<>();
     for (Batch.Line line : batch().lines) {
-      if (line.where() == null) {
+      if (line.where() == null && !line.restoresFilter()) {
         byId.computeIfAbsent(line.id(), _ -> new ArrayList<>(selection.lines)).add(line);
       }
     }

@@ -278,7 +278,12 @@ public final class Flush {
     if (batch.refusal != null) {
       return refuse(batch, batch.refusal, OptionalInt.empty());
     }
-    Draft draft = new Draft();
+    Draft draft;
+    try {
+      draft = new Draft(batch);
+    } catch (Refusal refusal) {
+      return refuse(batch, refusal, OptionalInt.empty());
+    }
     int done = 0;
     try {
       for (; done < batch.lines.size(); done++) {
@@ -332,11 +337,20 @@ public final class Flush {
     final ListingChanges.Pending changes = listings.new Pending(work);
     final List<LineId> missing = new ArrayList<>();
     final List<LineId> stale = new ArrayList<>();
-    final Versioning.Pending versions = versioning.new Pending();
+    final Versioning.Pending versions;
     boolean hasVersions;
+
+    Draft(Batch batch) {
+      versions = versioning.new Pending(versioning.filtersFor(batch));
+      versions.keepFilters();
+    }
 
     void apply(int index) {
       Batch.Line line = lines.get(index);
+      if (line.restoresFilter()) {
+        hasVersions = true;
+        return;
+      }
       ListingChange now = changes.find(index);
       DependentOperation rule = line.rule();
       if (rule != null && rule.readsListing()) {
@@ -349,7 +363,7 @@ public final class Flush {
       Operation admitted = versions.admit(line, now.exists() ? () -> listingFor(sent, now) : null);
       work.handleVersions(versions.takeRowBytes());
       hasVersions |= line.hasVersions();
-      if (admitted == null) {
+      if (Versioning.isStale(sent, admitted)) {
         stale.add(new LineId(sent.line(), new String(sent.id(), UTF_8)));
       }
       if (!now.exists() && versions.neededListing(sent)) {

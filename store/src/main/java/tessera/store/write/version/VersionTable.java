@@ -61,6 +61,10 @@ public final class VersionTable {
     retention = VersionRetention.of(manifest);
   }
 
+  boolean isEmpty() {
+    return segments.isEmpty();
+  }
+
   long floor() {
     return retention.floor();
   }

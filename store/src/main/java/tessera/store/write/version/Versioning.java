@@ -46,6 +46,11 @@ import tessera.store.write.version.VersionTable.Found;
  * may have made the row after the delete's had gone.
  */
 public final class Versioning {
+  /** Some seconds' worth. A listing with lists in several of a filter's fields needs many. */
+  private static final int MAX_FILTER_LOOK_UPS = 1_000_000;
+
+  private static final int MAX_FILTER_LOOK_UPS_AT_ONCE = 100_000;
+
   /** An entry that has changed, and its row's bytes. */
   private record Written(Entry entry, byte[] bytes) {}
 
@@ -62,6 +67,9 @@ public final class Versioning {
   private final Map<ListingId, Found> inBase = new HashMap<>();
   private final Map<ListingId, Written> changes = new LinkedHashMap<>();
   private long acceptedBytes;
+
+  /** For batches that change none. Null until one needs it, and when another has changed some. */
+  private @Nullable DeletedFilters unchangedFilters;
 
   /** What the accepted batches add for absent listings. */
   private long acceptedAbsentBytes;
@@ -106,6 +114,36 @@ public final class Versioning {
   /** Takes in what {@link #lookUp} gave. */
   public void begin(Stream<Map<ListingId, Found>> found) {
     found.forEach(inBase::putAll);
+  }
+
+  /** The remembered filters as a batch finds and leaves them, if it comes next. */
+  public DeletedFilters filtersFor(Batch batch) {
+    List<Batch.Line> lines =
+        batch.hasRules
+            ? batch.lines.stream().filter(line -> !line.filters().isEmpty()).toList()
+            : List.of();
+    if (!hasSixthLog && lines.stream().anyMatch(Batch.Line::restoresFilter)) {
+      throw Formats.needsThisRelease("restore_filter");
+    } else if (hasSixthLog && !lines.isEmpty()) {
+      return new DeletedFilters(lines, this::filterRows, table.floor(), schema);
+    } else if (unchangedFilters == null) {
+      unchangedFilters = new DeletedFilters(List.of(), this::filterRows, table.floor(), schema);
+    }
+    return unchangedFilters;
+  }
+
+  private Map<ListingId, Entry> filterRows(List<ListingId> keys) {
+    Map<ListingId, Entry> rows = new HashMap<>();
+    if (!table.isEmpty() && !keys.isEmpty()) {
+      table.find(keys).forEach((key, found) -> rows.put(key, table.read(found)));
+    }
+    for (ListingId key : keys) {
+      Written written = changes.get(key);
+      if (written != null) {
+        rows.put(key, written.entry);
+      }
+    }
+    return rows;
   }
 
   /** The base's rows that are replaced. */
@@ -161,6 +199,12 @@ public final class Versioning {
     return written.entry.versions().hasWhole() || written.entry.versions().hasNewerFields();
   }
 
+  /** Whether an answer lists it as stale, given what {@link Pending#admit} made of it. */
+  public static boolean isStale(Operation sent, @Nullable Operation admitted) {
+    return admitted == null
+        || (sent instanceof Operation.Put && admitted instanceof Operation.Delete);
+  }
+
   public static boolean needsEntry(Batch.Line line) {
     return line.operation().version() != UNVERSIONED
         || !(line.operation() instanceof Operation.Patch);
@@ -173,9 +217,37 @@ public final class Versioning {
     private long rowBytes;
     private @Nullable Operation keptOut;
     private long absentBytes;
+    private final DeletedFilters filters;
+    private long filterLookUps;
+    private boolean changesFilters;
+
+    /** Takes what {@link #filtersFor} gave for the batch, on the same base. */
+    public Pending(DeletedFilters filters) {
+      this.filters = filters;
+    }
+
+    /** Adds the rows of the filters that the batch changes. Just one job does this for a batch. */
+    public void keepFilters() {
+      filters
+          .rows()
+          .forEach(
+              (key, change) -> {
+                Entry place = filters.placeOf(key);
+                Entry entry = place.with(change.row(), deleteRank);
+                byte[] bytes = change.row().encode(schema);
+                own.put(key, new Written(entry, bytes));
+                sizeBytes += bytes.length;
+                changesFilters = true;
+                if (change.row().hasNewerFields() && !place.versions().hasNewerFields()) {
+                  absentBytes += bytes.length + key.bytes().length;
+                  limit.admit(change.line(), acceptedAbsentBytes + absentBytes, true);
+                }
+              });
+    }
 
     /**
-     * What the operation comes to, or null if it is newer in no field.
+     * What the operation comes to, or null if it changes no listing for being too old. A put comes
+     * to a delete if a newer one by filter would have selected it.
      *
      * @param listing gives the listing as it is, or is null if there is none
      */
@@ -187,13 +259,23 @@ public final class Versioning {
         now = now.forgotten();
       }
       byte[] restored = line.restored();
-      if (restored != null) {
-        return restore(line, FieldVersions.decode(new BytesRef(restored), schema), now, listing);
-      }
       long bytesBefore = sizeBytes;
-      Operation admitted = judge(line, now, listing);
-      if (admitted == null) {
-        return null;
+      Operation admitted =
+          restored == null
+              ? judge(line, now, listing)
+              : restore(line, FieldVersions.decode(new BytesRef(restored), schema), now, listing);
+      if (admitted instanceof Operation.Put put && isDeletedByFilter(line, put)) {
+        // It keeps its own version, so that a put which takes it out of the filter is still newer.
+        Entry entry = entryOf(line.id());
+        write(line, entry.with(holding(entry.versions(), put::listing), deleteRank));
+        if (now.deleteRank() == NOT_DELETED) {
+          countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
+        }
+        return listing == null
+            ? null
+            : new Operation.Delete(put.line(), put.version(), false, put.origin(), put.id());
+      } else if (admitted == null || restored != null) {
+        return admitted;
       } else if (operation instanceof Operation.Put && listing == null) {
         limit.admitNewListing(operation.line());
       } else if (operation instanceof Operation.Delete
@@ -202,6 +284,22 @@ public final class Versioning {
         countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
       }
       return admitted;
+    }
+
+    private boolean isDeletedByFilter(Batch.Line line, Operation.Put admitted) {
+      return admitted.version() != UNVERSIONED
+          && filters.select(
+              admitted,
+              line.restored() == null ? ((Operation.Put) line.operation()).listing() : null,
+              entryOf(line.id()).versions(),
+              count -> {
+                if (count > MAX_FILTER_LOOK_UPS_AT_ONCE
+                    || (filterLookUps += count) > MAX_FILTER_LOOK_UPS) {
+                  throw Refusal.Code.TOO_LARGE.because(
+                      "line %d: too many combinations of values must be compared with newer deletes by filter; split the batch, or shorten its lists"
+                          .formatted(admitted.line()));
+                }
+              });
     }
 
     private void countIfRemembered(Batch.Line line, long addedBytes, boolean existed) {
@@ -284,6 +382,7 @@ public final class Versioning {
 
     public void accept() {
       changes.putAll(own);
+      unchangedFilters = changesFilters ? null : unchangedFilters;
       acceptedBytes += sizeBytes;
       acceptedAbsentBytes += absentBytes;
     }

@@ -1,0 +1,290 @@
+package tessera.store;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.index.Refusal;
+import tessera.index.schema.Schema;
+import tessera.index.segment.LiveSegment;
+import tessera.store.config.Formats;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Refused;
+import tessera.store.write.WriteOutcome.Saved;
+
+/**
+ * A versioned {@code delete_where} of exact values also keeps out the older puts that come late.
+ */
+class DeletedFiltersTest {
+  private static final Schema SCHEMA =
+      Schema.listings()
+          .with(
+              """
+              {"product": {"type": "keyword"}, "specs": {"type": "attributes"}, "gift": {"type": "boolean"}}
+              """);
+
+  @TempDir Path directory;
+  private Rig rig;
+
+  @BeforeEach
+  void lead() {
+    rig = new Rig(directory.resolve("primary"));
+    rig.schema = SCHEMA;
+    rig.lead();
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @Test
+  void theNewestMessageOfAProductWinsInAnyOrder() {
+    Random random = new Random(1);
+    for (int round = 0; round < 40; round++) {
+      String product = "p" + round;
+      List<String> messages =
+          new ArrayList<>(
+              List.of(
+                  message(product, 1, "S", "M"),
+                  message(product, 2, "S", "XL"),
+                  message(product, 3),
+                  message(product, 4, "XS", "XXL"),
+                  message(product, 5, "S", "L")));
+      messages.addAll(List.copyOf(messages));
+      Collections.shuffle(messages, random);
+      for (int from = 0, to; from < messages.size(); from = to) {
+        to = Math.min(messages.size(), from + 1 + random.nextInt(3));
+        save(String.join("", messages.subList(from, to)));
+      }
+
+      assertThat(ids())
+          .as("after %s", messages)
+          .filteredOn(id -> id.startsWith(product + "-"))
+          .containsExactlyInAnyOrder(product + "-S", product + "-L");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'product':['o','p']}                                  | true
+          {'product':'p','seller':'s'}                           | true
+          {'product':'p','seller':'t'}                           | false
+          {'product':'P'}                                        | false
+          {'tags':'y','specs.fit':'slim'}                        | true
+          {'specs.cut':'slim'}                                   | false
+          {'stock':3.0,'gift':true}                              | true
+          {'stock':3.5}                                          | false
+          {'gift':false}                                         | false
+          {'id':7}                                               | true
+          {'id':{'exists':true}}                                 | true
+          {'$or':[{'price':{'lt':1}},{'$and':[{'product':'p'}]}]} | true
+          {'product':'p','stock':{'gt':0}}                       | false
+          {'product':'p','$not':{'seller':'s'}}                  | false
+          """)
+  void whichFiltersKeepAnOlderPutOut(String filter, boolean isKeptOut) {
+    save("{'delete_where':" + filter + ",'version':3}");
+
+    Saved late =
+        save(
+            "{'put':{'id':'7','product':'p','seller':'s','tags':['x','y'],'stock':3,'gift':true,"
+                + "'specs':{'fit':'slim'}},'version':2}");
+
+    assertThat(late.missing()).isEmpty();
+    assertThat(late.stale()).isEqualTo(isKeptOut ? List.of("7") : List.of());
+    assertThat(ids()).hasSize(isKeptOut ? 0 : 1);
+  }
+
+  @Test
+  void aPutOfTheSameVersionOrOfNoneIsTaken() {
+    save(message("p", 3) + put("p", "S", 3));
+    save(put("p", "M", 3) + "{'put':{'id':'p-L','product':'p','stock':1}}");
+
+    assertThat(ids()).containsExactlyInAnyOrder("p-S", "p-M", "p-L");
+  }
+
+  @Test
+  void aListingThatALatePutMovesIntoTheProductGoesAndCanMoveOn() {
+    String move = "{'put':{'id':'x','product':'%s','stock':1},'version':%d}";
+    save(move.formatted("o", 10));
+    save(message("p", 30));
+
+    assertThat(save(move.formatted("p", 20)).stale()).containsExactly("x");
+    assertThat(ids()).isEmpty();
+    assertThat(save(move.formatted("o", 15)).stale()).containsExactly("x");
+    assertThat(save(move.formatted("q", 25)).stale()).isEmpty();
+    assertThat(ids()).containsExactly("x");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"p,q,2,true", "q,p,2,false", "p,q,4,false", "p,p,4,false", "q,p,4,true"})
+  void whatCountsIsTheProductAtTheVersionOfTheDelete(
+      String ofPut, String ofPatch, long patchVersion, boolean exists) {
+    save(message("p", 3));
+    save("{'patch':{'id':'x','product':'%s'},'version':%d}".formatted(ofPatch, patchVersion));
+    save("{'put':{'id':'x','product':'%s','stock':1},'version':1}".formatted(ofPut));
+
+    assertThat(ids()).hasSize(exists ? 1 : 0);
+  }
+
+  @Test
+  void aRefusedBatchRemembersNothingAndForgetDropsWhatWas() {
+    write(message("p", 9) + "{'delete':{'id':'z'},'if':{'stock':1}}");
+    save(message("q", 9));
+    save(put("p", "S", 1) + put("q", "S", 1));
+    save(put("q", "M", 1) + "{'delete_where':{'product':'q'},'forget':true}\n" + put("q", "L", 1));
+
+    assertThat(ids()).containsExactlyInAnyOrder("p-S", "q-L");
+  }
+
+  @Test
+  void itOutlivesMergesAndARestartAndEndsAtTheFloor() {
+    IntStream.range(0, 30).forEach(n -> save(message("p" + n, 5)));
+    rig.rest();
+    rig.restart();
+    rig.lead().raiseFloor(5);
+    rig.rest();
+    assertThat(rowCount()).isEqualTo(31);
+    assertThat(((Refused) write(put("p0", "S", 4))).code())
+        .isEqualTo(Refusal.Code.PRECONDITION_FAILED);
+
+    rig.raiseFloor(6);
+    rig.rest();
+    assertThat(rowCount()).isZero();
+  }
+
+  @Test
+  void aLargeBatchThatIsPreparedAsideIsRememberedToo() {
+    rig.close();
+    rig = new Rig(directory.resolve("drafting"));
+    rig.schema = SCHEMA;
+    rig.tuning = Rig.SMALL.withBulkStepListings(4);
+    rig.restart();
+    rig.lead();
+    save(message("p", 1, IntStream.range(0, 50).mapToObj(n -> "" + n).toArray(String[]::new)));
+
+    var outcome = rig.submit(json(message("p", 3, "S") + put("p", "M", 2)), null);
+    rig.rest();
+
+    assertThat(((Saved) outcome.resultNow()).stale()).containsExactly("p-M");
+    assertThat(save(put("p", "XL", 2)).stale()).containsExactly("p-XL");
+    assertThat(ids()).containsExactly("p-S");
+  }
+
+  @Test
+  void anExportsFilterKeepsLatePutsOutButNotItsOwnListings() {
+    String restore = "{'restore':{'id':'%s','product':'%s','stock':1},'versions':{'whole':2}}\n";
+    save(message("q", 3));
+
+    Saved saved =
+        save(
+            restore.formatted("before", "p")
+                + "{'restore_filter':{'product':'p'},'version':3}\n"
+                + restore.formatted("after", "p")
+                + restore.formatted("older", "q")
+                + put("p", "XL", 2));
+
+    assertThat(saved.stale()).containsExactly("older", "p-XL");
+    assertThat(saved.missing()).isEmpty();
+    assertThat(ids()).containsExactlyInAnyOrder("before", "after");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'restore_filter':{'product':'p'}}                              | "version"
+          {'restore_filter':{'product':'p'},'version':1,'if':{}}          | "version"
+          {'restore_filter':{'product':['p','q']},'version':1}            | one value
+          {'restore_filter':{'title':'p'},'version':1}                    | one value
+          {'restore_filter':{'product':5},'version':1}                    | one value
+          {'restore_filter':{},'version':1}                               | one value
+          """)
+  void aRestoredFilterIsChecked(String line, String detail) {
+    assertThat(((Refused) write(line)).detail()).contains(detail);
+  }
+
+  @Test
+  void tooManyCombinationsOrSetsOfFieldsAreRefused() {
+    String values = IntStream.range(0, 101).mapToObj(n -> "'" + n + "'").collect(joining(","));
+    String wide = "{'delete_where':{'product':[%s],'tags':[%<s]},'version':1}".formatted(values);
+    assertThat(((Refused) write(wide)).code()).isEqualTo(Refusal.Code.TOO_LARGE);
+
+    String line = "{'delete_where':{'specs.n%d':'x'},'version':%d}";
+    IntStream.range(0, 256).forEach(n -> save(line.formatted(n, n)));
+    assertThat(((Refused) write(line.formatted(256, 256))).code())
+        .isEqualTo(Refusal.Code.TOO_LARGE);
+    rig.raiseFloor(1);
+    save(line.formatted(256, 256));
+  }
+
+  @Test
+  void noneIsStoredWhileThePreviousReleaseMayReadIt() {
+    rig.close();
+    rig = new Rig(directory.resolve("mixed"));
+    rig.schema = SCHEMA;
+    rig.formats = Formats.PREVIOUS;
+    rig.lead();
+
+    save(message("p", 3));
+
+    assertThat(rowCount()).isZero();
+    assertThat(((Refused) write("{'restore_filter':{'product':'p'},'version':3}")).detail())
+        .contains("this release");
+  }
+
+  /** What a feed sends when the product has just these sizes. */
+  private static String message(String product, long version, String... sizes) {
+    return Stream.of(sizes).map(size -> put(product, size, version)).collect(joining())
+        + "{'delete_where':{'product':'%s'},'version':%d}\n".formatted(product, version);
+  }
+
+  private static String put(String product, String size, long version) {
+    return "{'put':{'id':'%s-%s','product':'%1$s','stock':1},'version':%3$d}\n"
+        .formatted(product, size, version);
+  }
+
+  private static String json(String quoted) {
+    return quoted.replace('\'', '"');
+  }
+
+  private WriteOutcome write(String lines) {
+    WriteOutcome outcome = rig.write(json(lines), null);
+    rig.logMerges();
+    return outcome;
+  }
+
+  private Saved save(String lines) {
+    return (Saved) write(lines);
+  }
+
+  private Set<String> ids() {
+    return rig.stock().keySet();
+  }
+
+  private int rowCount() {
+    try (Snapshot newest = rig.store.snapshots().newest()) {
+      return newest.versions().stream().mapToInt(LiveSegment::liveCount).sum();
+    }
+  }
+}
