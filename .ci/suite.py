@@ -77,6 +77,8 @@ def junit(module: Path, name: str, selection: list[str], options: list[str]) -> 
     jvm = pom_value(module, "./properties/test.jvm").replace("${test.heap}", pom_value(module, "./properties/test.heap"))
     jvm = jvm.replace("${project.version}", pom_value(ROOT, "./version"))
     pool = POOLS.get(module.name, Pool.SOCKETS)
+    if pool is Pool.CLUSTERS:
+        options = [*options, f"-Dtessera.home={ROOT}"]
     return Job(f"{module.name}/{name}", pool, module, [
         *ISOLATED, *(["chrt", "--idle", "0"] if pool is Pool.COMPUTING else []),
         os.environ["JAVA_HOME"] + "/bin/java", "-ea", *jvm.split(), *options, "-cp", ":".join(class_path),

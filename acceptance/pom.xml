@@ -110,6 +110,9 @@
           <forkCount>0.17C</forkCount>
           <!-- The same in every checkout, and the longest tests do not come last. -->
           <runOrder>alphabetical</runOrder>
+          <systemPropertyVariables>
+            <tessera.home>${project.basedir}/..</tessera.home>
+          </systemPropertyVariables>
         </configuration>
         <executions>
           <execution>
