@@ -58,6 +58,8 @@ Each is on top of the chosen rule for typos.
 A pasted title needs the deep search, since long descriptions have most of its words. A shopper's few words do not, and giving up one more of them multiplies the matches.
 The chosen row halves them and lowers nothing. It was chosen on these same queries. The 100 are counted before filters, so a narrow filter has fewer near matches to choose from.
 
+With both rules, real clusters give the preset 0.762 and 0.760, against 0.748 and 0.751 for 0.5.0. The gain in time was not measured.
+
 Typos only in headlines would lose a misspelt material or colour that only descriptions have, and saves nothing while lists hold both kinds of field.
 Letting a typo or guess cost a whole word of `words`, and not half, was tried without the rule for typos: WANDS rose by 0.001, but the mistyped queries fell from 0.7046 to 0.6903, and five fewer known products were first.
 Joining and splitting only rare words was not tried, since [that lost hits before](bugs/joined-words-lose-hits.md).

@@ -552,7 +552,10 @@ public final class Oracle {
 
   /** The same, of those that get typos because fewer than ten listings have them. */
   public List<String> uncommonWords(long snapshot, JsonNode request) {
-    return selection(snapshot, snapshot, Search.speltOut(request)).uncommonWords();
+    JsonNode search = Search.speltOut(request);
+    return search.path("typos").asBoolean(false)
+        ? selection(snapshot, snapshot, search).uncommonWords()
+        : List.of();
   }
 
   private Search prepareSearch(Snapshot listings, long began, JsonNode given) {
