@@ -128,6 +128,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 
 ## The speed of searches
 
+- [Where the time goes at full size](where-the-time-goes.md)
 - [The search plan](search-plan.md)
 - [Rank order across segments: a ladder of pivots](rank-ladder.md)
 - [Finding a search's terms](term-look-up.md)
