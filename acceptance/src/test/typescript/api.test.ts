@@ -185,7 +185,8 @@ test("an operator watches the cluster and moves its primary", async () => {
   assert((await ok(api.OPTIONS("/"))).ready);
   assert((await api.OPTIONS("/v1/search")).response.ok);
   assert((await api.OPTIONS("/v1/searches")).response.ok);
-  assert.equal((await ok(api.GET("/v1/status"))).listings, 1500);
+  const { listings, partitions } = await ok(api.GET("/v1/status"));
+  assert(partitions === 1 ? listings === 1500 : listings > 0 && listings < 1500);
   assert((await ok(api.GET("/v1/storage"))).segments.length > 0);
   assert.match(await ok(api.GET("/metrics", { parseAs: "text" })), /tessera_listings/);
   assert.match(await ok(api.GET("/openapi.yaml", { parseAs: "text" })), /^openapi/);

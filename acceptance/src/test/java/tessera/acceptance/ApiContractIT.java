@@ -1,70 +1,39 @@
 package tessera.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.acceptance.Testbed.PATIENCE;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.ClusterLimits;
-import tessera.bench.cluster.LocalCluster;
-import tessera.client.Export;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
-import tessera.index.Json;
 import tessera.store.id.Token;
 import tools.jackson.databind.JsonNode;
 
-/**
- * Walks through the HTTP API on one real cluster, with expected answers written out. Each test has
- * listings of its own. Single quotes in its JSON stand for double ones.
- */
+/** Walks through the HTTP API, with expected answers written out. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class ApiContractIT {
-  private static final Duration PATIENCE = Duration.ofSeconds(90);
-  private static final ClusterLimits LIMITS =
-      new ClusterLimits(Duration.ofSeconds(5), Duration.ofSeconds(5), Duration.ofMinutes(5), 0);
-  private static final String FRESH = "'fresh':true,'wait_ms':20000";
-
-  @TempDir(cleanup = ON_SUCCESS)
-  static Path directory;
-
-  private static LocalCluster cluster;
-  private static List<NodeClient> nodes = List.of();
-
-  @BeforeAll
-  static void start() throws Exception {
-    cluster = LocalCluster.create(directory, 4, LIMITS);
-    nodes = cluster.addresses().stream().map(address -> new NodeClient(address.http())).toList();
+class ApiContractIT extends InBothLayouts {
+  @Override
+  int replicas() {
+    return partitions == 1 ? 4 : 2;
   }
 
-  @AfterAll
-  static void stop() {
-    nodes.forEach(NodeClient::close);
-    if (cluster != null) {
-      cluster.close();
-    }
+  @Override
+  ClusterLimits limits() {
+    return Testbed.limits(5, 300, 0);
   }
 
   @Test
@@ -148,7 +117,7 @@ class ApiContractIT {
         IntStream.range(0, 10_000)
             .mapToObj(n -> "{\"put\":{\"id\":\"big" + n + "\",\"note\":\"" + note + "\"}}\n")
             .collect(joining());
-    NodeClient replica = nodeThatIs("replica");
+    NodeClient replica = outsider();
     JsonNode saved = ok(replica.write(batch + " ".repeat((32 << 20) - batch.length())));
     assertThat(ok(getAfter(replica, "big9999", saved)).at("/listing/note").stringValue())
         .isEqualTo(note);
@@ -293,8 +262,7 @@ class ApiContractIT {
             assertThat(all.get("primary")).isEqualTo(status(nodeThatIs("primary")).get("name"));
             assertThat(all.get("can_fail_over").booleanValue()).isTrue();
             assertThat(all.get("waiting_for")).isEmpty();
-            assertThat(all.findValuesAsString("role"))
-                .containsExactlyInAnyOrder("primary", "standby", "standby", "standby", "replica");
+            assertThat(all.findValuesAsString("role")).containsExactlyInAnyOrderElementsOf(roles());
             assertThat(all.findValuesAsString("http"))
                 .containsExactlyInAnyOrderElementsOf(
                     nodes.stream().map(NodeClient::address).toList());
@@ -311,7 +279,7 @@ class ApiContractIT {
     JsonNode first = ok(nodes.getFirst().write(batch, "before"));
     JsonNode successor = status(nodeThatIs("standby")).get("name");
 
-    JsonNode handed = ok(nodeThatIs("replica").handOver(successor.stringValue()));
+    JsonNode handed = ok(outsider().handOver(successor.stringValue()));
     assertThat(handed.get("primary")).isEqualTo(successor);
     for (NodeClient node : nodes) {
       assertThat(ok(node.write(batch, "before"))).isEqualTo(first);
@@ -322,7 +290,7 @@ class ApiContractIT {
   }
 
   /** Puts listings of one seller, and gives their ids in rank order. */
-  private static List<String> stock(String seller, int count) throws IOException {
+  private List<String> stock(String seller, int count) throws IOException {
     write(
         IntStream.range(0, count)
             .mapToObj(
@@ -333,81 +301,23 @@ class ApiContractIT {
     return IntStream.range(0, count).mapToObj(n -> seller + n).toList();
   }
 
-  private static JsonNode write(String lines) throws IOException {
-    return ok(nodes.getFirst().write(quoted(lines)));
+  private List<String> roles() {
+    return partitions == 1
+        ? List.of("primary", "standby", "standby", "standby", "replica")
+        : Stream.of(nCopies(1, "primary"), nCopies(3, "builder"), nCopies(8, "standby"))
+            .flatMap(List::stream)
+            .toList();
   }
 
-  private static Reply getAfter(NodeClient node, String id, JsonNode earlier) throws IOException {
-    return node.get(id, Map.of("token", earlier.get("token").stringValue(), "wait_ms", 20_000));
+  /** A node that is neither the primary nor one of its standbys. */
+  private NodeClient outsider() {
+    return nodeThatIs(partitions == 1 ? "replica" : "builder");
   }
 
-  private static JsonNode search(NodeClient node, String members) throws IOException {
-    return ok(node.search(quoted("{" + members + "}")));
-  }
-
-  private static List<JsonNode> export(NodeClient node, String members) throws IOException {
-    List<JsonNode> lines = new ArrayList<>();
-    try (Export export = node.export(quoted("{" + members + "}"))) {
-      assertThat(export.refusal()).isEmpty();
-      for (JsonNode line = export.next(); line != null; line = export.next()) {
-        lines.add(line);
-      }
-    }
-    assertThat(lines.getLast())
-        .isEqualTo(json("{'done':true,'count':" + listed(lines).size() + "}"));
-    return lines;
-  }
-
-  private static Reply send(String method, String target, String body) throws Exception {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + nodes.getLast().address() + target))
-            .header("Idempotency-Key", UUID.randomUUID().toString())
-            .method(method, BodyPublishers.ofString(quoted(body)))
-            .timeout(PATIENCE)
-            .build();
-    try (HttpClient http = HttpClient.newHttpClient()) {
-      var response = http.send(request, BodyHandlers.ofByteArray());
-      return new Reply(response.statusCode(), response.body());
-    }
-  }
-
-  private static JsonNode status(NodeClient node) {
-    try {
-      return ok(node.status());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static NodeClient nodeThatIs(String role) {
+  private NodeClient nodeThatIs(String role) {
     return nodes.stream()
         .filter(node -> status(node).get("role").stringValue().equals(role))
         .findFirst()
         .orElseThrow();
-  }
-
-  private static List<String> ids(JsonNode page) {
-    return page.get("hits").findValuesAsString("id");
-  }
-
-  private static List<String> listed(List<JsonNode> lines) {
-    return lines.stream().flatMap(line -> line.findValuesAsString("id").stream()).toList();
-  }
-
-  private static String quoted(String json) {
-    return json.replace('\'', '"');
-  }
-
-  private static JsonNode json(String text) {
-    return Json.MAPPER.readTree(quoted(text));
-  }
-
-  private static JsonNode ok(Reply reply) {
-    assertThat(reply.status()).as(reply::toString).isEqualTo(200);
-    return reply.json();
-  }
-
-  private static void assertProblem(Reply reply, int status, String code) {
-    assertThat(reply.status() + " " + reply.code()).as(reply::text).isEqualTo(status + " " + code);
   }
 }

@@ -40,7 +40,7 @@ final class FailureLogs implements TempDirFactory {
     }
   }
 
-  private static void printLogsIn(Path directory) throws IOException {
+  static void printLogsIn(Path directory) throws IOException {
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path log : files.filter(file -> file.toString().endsWith(".log")).sorted().toList()) {
         try (var lines = ReversedLinesFileReader.builder().setPath(log).setCharset(UTF_8).get()) {

@@ -7,9 +7,8 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Operation;
 import tessera.client.Tessera;
 import tessera.client.Written;
@@ -17,13 +16,11 @@ import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Bad lines and backfills, by the manual's recipes and through the Java client. */
-class FeedsIT {
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void badLinesAreSkippedAndABackfillApplies(
-      int partitions, @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
-    try (Testbed bed = new Testbed(directory, partitions, 1, Testbed.limits(15, 300, 0));
-        Tessera tessera = Tessera.connect(bed.addresses())) {
+class FeedsIT extends InBothLayouts {
+  @Test
+  void badLinesAreSkippedAndABackfillApplies(@TempDir(cleanup = ON_SUCCESS) Path directory)
+      throws Exception {
+    try (Tessera tessera = Tessera.connect(bed.addresses())) {
       Map<String, String> node = Map.of("NODE", "http://" + bed.addresses()[1]);
       assertThat(lists(Manual.run("api.md", "Skipping invalid lines", directory, node)))
           .isEqualTo(lists(Manual.block("api.md", "Skipping invalid lines", "json")));

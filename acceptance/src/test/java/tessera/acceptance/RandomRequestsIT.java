@@ -1,14 +1,11 @@
 package tessera.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static tessera.bench.traffic.Driver.anyOf;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.traffic.Driver;
 import tessera.verify.history.Answer;
 import tessera.verify.history.SentBatch;
@@ -19,7 +16,7 @@ import tessera.verify.random.RandomRequests;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Every feature and edge of the contract, through HTTP, forwarding and replication. */
-class RandomRequestsIT {
+class RandomRequestsIT extends InBothLayouts {
   private static final int IDS = 300;
   private static final int ROUNDS = 150;
   private static final int ROUNDS_PER_THESAURUS = 20;
@@ -30,30 +27,33 @@ class RandomRequestsIT {
   private final RandomRequests requests = new RandomRequests(2, IDS);
   private final RandomLeniency leniency = new RandomLeniency(new SplittableRandom(3));
 
+  @Override
+  int replicas() {
+    return partitions == 1 ? 2 : 1;
+  }
+
   @Test
-  void everyNodeGivesTheOraclesAnswers(@TempDir(cleanup = ON_SUCCESS) Path directory)
-      throws Exception {
-    try (Testbed bed = new Testbed(directory, 2, Testbed.limits(15, 300, 0))) {
-      Driver driver = bed.driver;
-      List<String> nodes = driver.nodes();
-      for (int round = 0; round < ROUNDS; round++) {
-        if (round % ROUNDS_PER_THESAURUS == ROUNDS_PER_THESAURUS - 1) {
-          driver.setSynonyms(leniency.synonyms());
-        }
-        // It may be refused for what the listings hold, and the checker judges that too.
-        driver.write(anyOf(nodes), SentBatch.of("dependent-" + round, dependent.batch(3)));
-        String token = write(driver, "key-" + round).token();
-        ObjectNode terms = Json.object().put("token", token).put("wait_ms", 5000);
-        assertThat(driver.get(anyOf(nodes), requests.id(), terms).isServed()).isTrue();
-        assertThat(driver.gets(anyOf(nodes), requests.gets().setAll(terms)).isOk()).isTrue();
-        ObjectNode export = requests.export().setAll(terms);
-        assertThat(driver.export(anyOf(nodes), export, Driver.Pace.FLAT_OUT).isDone()).isTrue();
-        for (int i = 0; i < 5; i++) {
-          turnPages(driver, requests.page().setAll(terms), i == 0);
-        }
+  void everyNodeGivesTheOraclesAnswers() throws Exception {
+
+    Driver driver = bed.driver;
+    List<String> nodes = driver.nodes();
+    for (int round = 0; round < ROUNDS; round++) {
+      if (round % ROUNDS_PER_THESAURUS == ROUNDS_PER_THESAURUS - 1) {
+        driver.setSynonyms(leniency.synonyms());
       }
-      bed.assertPromisesKept();
+      // It may be refused for what the listings hold, and the checker judges that too.
+      driver.write(anyOf(nodes), SentBatch.of("dependent-" + round, dependent.batch(3)));
+      String token = write(driver, "key-" + round).token();
+      ObjectNode terms = Json.object().put("token", token).put("wait_ms", 5000);
+      assertThat(driver.get(anyOf(nodes), requests.id(), terms).isServed()).isTrue();
+      assertThat(driver.gets(anyOf(nodes), requests.gets().setAll(terms)).isOk()).isTrue();
+      ObjectNode export = requests.export().setAll(terms);
+      assertThat(driver.export(anyOf(nodes), export, Driver.Pace.FLAT_OUT).isDone()).isTrue();
+      for (int i = 0; i < 5; i++) {
+        turnPages(driver, requests.page().setAll(terms), i == 0);
+      }
     }
+    bed.assertPromisesKept();
   }
 
   /** Commits one batch, among tries that must change nothing. */

@@ -8,10 +8,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Filter;
 import tessera.client.Listing;
 import tessera.client.Page;
@@ -20,7 +19,7 @@ import tessera.client.Tessera;
 
 /** Scopes, phrases, places and the rest, as the Java client and the commands use them. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class RefinedSearchesIT {
+class RefinedSearchesIT extends InBothLayouts {
   private static final String TABLE =
       """
       id,title,seller,category,price,created,popularity,place
@@ -30,13 +29,9 @@ class RefinedSearchesIT {
       nowhere,Candle,b,Home/Light,2,2026-01-01T00:00:00Z,0,
       """;
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aShopSaysItsSearches(int partitions, @TempDir(cleanup = ON_SUCCESS) Path directory)
-      throws Exception {
-    try (Testbed bed =
-            new Testbed(directory.resolve("c"), partitions, 1, Testbed.limits(15, 300, 0));
-        Tessera tessera = Tessera.connect(bed.addresses())) {
+  @Test
+  void aShopSaysItsSearches(@TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
+    try (Tessera tessera = Tessera.connect(bed.addresses())) {
       String to = "--to=" + bed.addresses()[0];
       Launcher.tessera(0, "schema", "add", "place", "--type", "point", to);
       Launcher.tessera(0, "import", Files.writeString(directory.resolve("in.csv"), TABLE), to);
