@@ -1,6 +1,5 @@
 package tessera.store.space;
 
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,36 +15,24 @@ import tessera.store.file.FileOutput;
  * itself, so new listings may not take the <em>headroom</em>: enough to rewrite the largest part,
  * or all the parts that keep one log file.
  *
- * <p>A ballast file of zeros holds room for the writes that free a full disk: control records and a
- * checkpoint. Once any of it is spent, no data is written until it can be refilled. It follows the
- * size of the checkpoint, which patches add to. It grows before they are logged, since a quota may
- * hide that the free space is not there, and what it will lack after them is kept free too.
- *
- * <p>No headroom is kept for a quota until a write has met it. So from then on most of the ballast
- * is <em>lent</em>, as the room in which deletes and merges begin to free more.
+ * <p>Once any of the {@link Ballast} is spent, no data is written until it can be refilled. It
+ * grows before patches are logged, since a quota may hide that the free space is not there, and
+ * what it will lack after them is kept free too.
  *
  * <p>Whatever a primary writes must fit a standby too, so it uses no more of its disk than that
  * has.
  */
 public final class DiskSpace {
-  private static final String BALLAST = "ballast";
-  private static final int BLOCK_BYTES = 4096;
   private static final int MAX_MARGIN_BYTES = 4 << 20;
   private static final int LOG_FILES_PER_DISK = 32;
 
   private final Disk disk;
-  private final Disk.File ballast;
+  private final Ballast ballast;
   private final int marginBytes;
   private final List<Reservation> reservations = new CopyOnWriteArrayList<>();
 
   /** By how much all jobs together may pass their reservations. They read it. */
   private volatile long mostOverrunBytes;
-
-  private long ballastBytes;
-  private long checkpointBytes;
-
-  /** The most by which the patches since then have made the next checkpoint larger. */
-  private long patchBytes;
 
   private long freeBytes;
   private long headroomBytes;
@@ -75,26 +62,28 @@ public final class DiskSpace {
 
   public DiskSpace(Disk disk, long logFileBytes) {
     this.disk = disk;
-    this.ballast = disk.open(BALLAST).orElseGet(() -> disk.create(BALLAST));
-    this.marginBytes = Math.clamp(logFileBytes / 8, 4 * BLOCK_BYTES, MAX_MARGIN_BYTES);
-    this.ballastBytes = ballast.length();
+    this.marginBytes = Math.clamp(logFileBytes / 8, 4 * Ballast.BLOCK_BYTES, MAX_MARGIN_BYTES);
+    this.ballast = new Ballast(disk, marginBytes, marginBytes - leastBytes(), this::hasQuota);
   }
 
   /** Measures the disk, and if allowed and there is room grows the ballast by one step. */
   public void refresh(boolean mayGrow) {
     reservations.forEach(Reservation::refresh);
     if (hasQuota()) {
-      lend();
+      ballast.lend();
     }
-    long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballastBytes;
+    long underQuotaBytes = quotaBytes.orElse(Long.MAX_VALUE) - filesBytes - ballast.sizeBytes();
     freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
-    capacity = new DiskCapacity(filesBytes + ballastBytes + lentBytes() + freeBytes, logBytes);
+    capacity =
+        new DiskCapacity(
+            filesBytes + ballast.sizeBytes() + ballast.lentBytes() + freeBytes, logBytes);
     long onStandbyBytes = leftOf(standbyBytes.orElse(Long.MAX_VALUE));
     withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
-    long missingBytes = leastBallastBytes() + 2 * checkpointBytes - ballastBytes;
+    long missingBytes = ballast.leastBytes() + 2 * ballast.checkpointBytes() - ballast.sizeBytes();
     if (spent && freeBytes < missingBytes + leastBytes()) {
       // Only deletes and merges can free the rest, so room for one checkpoint must do.
-      missingBytes = Math.max(leastBallastBytes(), checkpointBytes + patchBytes) - ballastBytes;
+      missingBytes =
+          Math.max(ballast.leastBytes(), ballast.nextCheckpointBytes()) - ballast.sizeBytes();
     }
     boolean hasRoom = mayGrow && freeBytes >= missingBytes + leastBytes();
     if (hasRoom && missingBytes > 0) {
@@ -104,9 +93,9 @@ public final class DiskSpace {
         refresh(/* mayGrow= */ false); // The free space that it has just measured is not there.
       }
     }
-    spent = ballastBytes < leastBallastBytes() || (spent && !hasRoom);
+    spent = ballast.sizeBytes() < ballast.leastBytes() || (spent && !hasRoom);
     if (mayGrow && isCramped()) {
-      lend(); // The patches for which it once grew may be gone.
+      ballast.lend(); // The patches for which it once grew may be gone.
     }
     limitOverruns();
   }
@@ -123,14 +112,14 @@ public final class DiskSpace {
     this.passingBytes = passingBytes;
   }
 
-  /** See {@link #patchBytes}. */
+  /** Sets the most by which patches have made the next checkpoint larger than the last. */
   public void setPatchBytes(long sizeBytes) {
-    patchBytes = sizeBytes;
+    ballast.setPatchBytes(sizeBytes);
   }
 
   /** Counts patches that were logged since then. */
   public void tookPatches(long sizeBytes) {
-    patchBytes += sizeBytes;
+    ballast.addPatchBytes(sizeBytes);
   }
 
   /**
@@ -141,7 +130,8 @@ public final class DiskSpace {
   public void holdForPatches(long sizeBytes, long recordBytes) {
     // Of what earlier patches lack it makes up one step, so as not to hold up the loop.
     long missingBytes =
-        Math.min(mostBallastBytes(sizeBytes) - ballastBytes, 2 * sizeBytes + MAX_MARGIN_BYTES);
+        Math.min(
+            ballast.mostBytes(sizeBytes) - ballast.sizeBytes(), 2 * sizeBytes + MAX_MARGIN_BYTES);
     if (sizeBytes == 0 || spent || freeBytes < missingBytes + recordBytes + marginBytes) {
       return;
     }
@@ -151,7 +141,7 @@ public final class DiskSpace {
       }
     } catch (DiskFullException full) {
       // What it got shows where the quota lies, and is lent out again by the next refresh.
-      ballastBytes = ballast.length();
+      ballast.measure();
       throw full;
     }
   }
@@ -160,7 +150,7 @@ public final class DiskSpace {
    * The most that journals of this size add to a merge. A checkpoint has all that is left of them.
    */
   public long mergedBytesOf(long journalBytes) {
-    return Math.min(journalBytes, checkpointBytes + patchBytes);
+    return Math.min(journalBytes, ballast.nextCheckpointBytes());
   }
 
   /**
@@ -170,7 +160,7 @@ public final class DiskSpace {
    */
   public boolean fitsListings(long partsBytes, long morePatchBytes) {
     return usableBytes() - unwrittenBytes() - partsBytes - morePatchBytes
-        >= owedToBallast(morePatchBytes) + (hasQuota() ? 2 : 1) * leastBytes();
+        >= ballast.owedBytes(morePatchBytes) + (hasQuota() ? 2 : 1) * leastBytes();
   }
 
   /** Whether a record of these parts leaves room to move so many bytes out of a log file. */
@@ -209,7 +199,7 @@ public final class DiskSpace {
   /** Whether new files of this size fit a standby, once all that will go by itself has gone. */
   public boolean standbyCouldHold(long newFilesBytes) {
     return leftOf(standbyBytes.orElse(Long.MAX_VALUE))
-        >= newFilesBytes - passingBytes + checkpointBytes + leastBytes() / 2;
+        >= newFilesBytes - passingBytes + ballast.checkpointBytes() + leastBytes() / 2;
   }
 
   /** A disk may have bytes to spare and no inode. */
@@ -250,13 +240,13 @@ public final class DiskSpace {
   /** The free space of which old snapshots may take a share. */
   public long spareBytes() {
     return Math.max(
-        usableBytes() - headroomBytes - owedToBallast(0), Math.min(usableBytes(), marginBytes));
+        usableBytes() - headroomBytes - ballast.owedBytes(0), Math.min(usableBytes(), marginBytes));
   }
 
   /** The free space that writes other than deletes must leave. */
   public long neededBytes() {
     return Math.max(unwrittenBytes(), headroomBytes - passingBytes)
-        + owedToBallast(0)
+        + ballast.owedBytes(0)
         + marginBytes;
   }
 
@@ -266,7 +256,7 @@ public final class DiskSpace {
   }
 
   public long ballastBytes() {
-    return ballastBytes;
+    return ballast.sizeBytes();
   }
 
   /** Whether a primary should refuse all writes but deletes. */
@@ -302,7 +292,7 @@ public final class DiskSpace {
   /** Whether the headroom is not all free, so that files which can go should go at once. */
   public boolean isCramped() {
     return takesOnlyDeletes()
-        || usableBytes() < unwrittenBytes() + headroomBytes + owedToBallast(0) + marginBytes;
+        || usableBytes() < unwrittenBytes() + headroomBytes + ballast.owedBytes(0) + marginBytes;
   }
 
   /** Throws unless data may be written. */
@@ -317,19 +307,19 @@ public final class DiskSpace {
     try {
       write.run();
     } catch (DiskFullException full) {
-      spend(sizeBytes + 2 * BLOCK_BYTES);
+      spend(sizeBytes + 2 * Ballast.BLOCK_BYTES);
       write.run();
     }
   }
 
   /** Sizes the ballast for checkpoints like this one. */
   public void expectCheckpoint(long sizeBytes) {
-    checkpointBytes = sizeBytes;
+    ballast.expectCheckpoint(sizeBytes);
   }
 
   /** Makes room for a checkpoint that found none. */
   public void spendOnCheckpoint() {
-    spend(Math.max(forCheckpointsBytes(0) + BLOCK_BYTES, ballastBytes / 2));
+    spend(Math.max(ballast.forCheckpointsBytes(0) + Ballast.BLOCK_BYTES, ballast.sizeBytes() / 2));
   }
 
   /**
@@ -339,11 +329,11 @@ public final class DiskSpace {
    * deletes and checkpoints need it.
    */
   public long mergeableBytes() {
-    long returningBytes = unwrittenBytes() + passingBytes - checkpointBytes;
+    long returningBytes = unwrittenBytes() + passingBytes - ballast.checkpointBytes();
     long leftBytes =
         takesOnlyDeletes() ? Math.clamp(returningBytes, leastBytes(), marginBytes) : marginBytes;
     // Only a checkpoint frees a merge's inputs.
-    leftBytes += Math.max(0, checkpointBytes + patchBytes + leastBytes() - ballastBytes);
+    leftBytes += Math.max(0, ballast.nextCheckpointBytes() + leastBytes() - ballast.sizeBytes());
     return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);
   }
 
@@ -366,7 +356,7 @@ public final class DiskSpace {
    * Notes that a quota, which the disk's free space does not show, allows no more files than these.
    */
   public void metQuota(long sizeBytes, long uncountedBytes) {
-    quotaBytes = OptionalLong.of(sizeBytes + ballastBytes);
+    quotaBytes = OptionalLong.of(sizeBytes + ballast.sizeBytes());
     quotaErrorBytes = uncountedBytes;
   }
 
@@ -428,55 +418,11 @@ public final class DiskSpace {
     ballast.close();
   }
 
-  /** What the ballast will lack once the next checkpoint has been written. */
-  private long owedToBallast(long morePatchBytes) {
-    return Math.max(0, ballastAfterCheckpointBytes(morePatchBytes) - ballastBytes);
-  }
-
-  private long ballastAfterCheckpointBytes(long morePatchBytes) {
-    return leastBallastBytes() + 2 * (checkpointBytes + patchBytes + morePatchBytes);
-  }
-
   /**
    * Of a {@link DiskCapacity}, which counts a whole ballast whether or not the store has lent any.
    */
   private long leftOf(long totalBytes) {
-    return totalBytes - filesBytes - ballastBytes - lentBytes();
-  }
-
-  private long leastBallastBytes() {
-    return marginBytes - lentBytes();
-  }
-
-  private long lentBytes() {
-    return hasQuota() ? marginBytes - leastBytes() : 0;
-  }
-
-  /** It keeps whole blocks, since cutting one may itself need room. */
-  private void lend() {
-    long keptBytes = mostBallastBytes(0);
-    if (ballastBytes > keptBytes) {
-      try {
-        ballast.setLength(keptBytes);
-        ballastBytes = keptBytes;
-      } catch (DiskFullException full) {
-        // The next refresh tries again.
-      }
-    }
-  }
-
-  /** Twice the last checkpoint, or the next one if that may be larger. */
-  private long forCheckpointsBytes(long morePatchBytes) {
-    return checkpointBytes + Math.max(checkpointBytes, patchBytes + morePatchBytes);
-  }
-
-  /** Once a quota is known, the room for the checkpoint after the next can be counted on. */
-  private long mostBallastBytes(long morePatchBytes) {
-    long sizeBytes =
-        hasQuota()
-            ? leastBallastBytes() + forCheckpointsBytes(morePatchBytes)
-            : ballastAfterCheckpointBytes(morePatchBytes);
-    return Math.ceilDiv(sizeBytes, BLOCK_BYTES) * BLOCK_BYTES;
+    return totalBytes - filesBytes - ballast.sizeBytes() - ballast.lentBytes();
   }
 
   private long usableBytes() {
@@ -487,23 +433,21 @@ public final class DiskSpace {
     try {
       extendBallast(stepBytes);
     } catch (DiskFullException full) {
-      long grownBytes = ballast.length() - ballastBytes;
+      long grownBytes = ballast.excessBytes();
       if (full.isQuota()) {
         metQuota(filesBytes + grownBytes, stepBytes - grownBytes);
       }
-      ballast.setLength(ballastBytes);
+      ballast.shrink(0);
     }
   }
 
   private void extendBallast(int stepBytes) {
-    ballast.write(ballastBytes, MemorySegment.ofArray(new byte[stepBytes]));
-    ballastBytes += stepBytes;
+    ballast.extend(stepBytes);
     freeBytes -= stepBytes;
   }
 
   private void spend(long sizeBytes) {
-    ballastBytes = Math.max(0, ballastBytes - sizeBytes);
-    ballast.setLength(ballastBytes);
+    ballast.shrink(sizeBytes);
     spent = true;
   }
 
