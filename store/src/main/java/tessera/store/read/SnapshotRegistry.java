@@ -19,8 +19,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.index.Refusal;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.LiveSegment;
 import tessera.index.segment.SegmentCache;
 import tessera.store.config.AncestorCluster;
-import tessera.store.config.Config;
 import tessera.store.file.DataFile;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
@@ -40,7 +38,6 @@ import tessera.store.id.Token;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
-import tessera.store.segment.StoredSegment;
 
 /**
  * The committed states from the reclaim point on: all of them, as long as they fit in their share
@@ -66,6 +63,7 @@ public final class SnapshotRegistry implements Snapshots {
   private final AtomicLong oldestUsed = new AtomicLong(Long.MAX_VALUE);
   private final Set<SnapshotState> readLately = ConcurrentHashMap.newKeySet();
   private final RetainedParts parts = new RetainedParts();
+  private final Consumer<SnapshotState> onClose = this::release;
   private final long maxHeapBytes;
   private volatile @Nullable SnapshotState newest;
 
@@ -308,7 +306,7 @@ public final class SnapshotRegistry implements Snapshots {
         throw LAGGING.because("this node has no snapshot yet");
       }
       if (state.tryPin()) {
-        return new Pin(state);
+        return snapshotOf(state);
       }
     }
   }
@@ -323,7 +321,7 @@ public final class SnapshotRegistry implements Snapshots {
       if (latest == null || seq > latest.manifest().seq()) {
         SnapshotState ahead = early.at(seq);
         if (ahead != null && ahead.tryPin()) {
-          return new Pin(ahead);
+          return snapshotOf(ahead);
         }
         throw TOO_STALE.because("this node has not reached snapshot " + seq);
       }
@@ -332,7 +330,7 @@ public final class SnapshotRegistry implements Snapshots {
         throw whyAbsent(seq);
       }
       if (state.tryPin()) {
-        return new Pin(state);
+        return snapshotOf(state);
       }
     }
   }
@@ -505,74 +503,20 @@ public final class SnapshotRegistry implements Snapshots {
     }
   }
 
-  private final class Pin implements Snapshot {
-    private final SnapshotState state;
-    private final long pinnedInCluster = clusterId.getAsLong();
-    private final AtomicBoolean closed = new AtomicBoolean();
-
-    Pin(SnapshotState state) {
-      this.state = state;
-      if (!readLately.contains(state)) {
-        readLately.add(state);
-      }
+  /** Of a state that has just been pinned. */
+  private Snapshot snapshotOf(SnapshotState state) {
+    Snapshot snapshot = new PinnedSnapshot(state, clusterId.getAsLong(), onClose);
+    if (!readLately.contains(state)) {
+      readLately.add(state);
     }
+    return snapshot;
+  }
 
-    @Override
-    public Token token() {
-      return state.manifest().token(pinnedInCluster, state.manifest().seq());
+  private void release(SnapshotState state) {
+    noteUse(state);
+    if (!state.equals(newest)) {
+      state.markUsed(nanos.getAsLong());
     }
-
-    @Override
-    public boolean hasAncestors() {
-      return !state.manifest().history().ancestors().isEmpty();
-    }
-
-    @Override
-    public IndexView index() {
-      return state.index();
-    }
-
-    @Override
-    public Optional<Manifest> manifest() {
-      return Optional.of(state.manifest());
-    }
-
-    @Override
-    public Config config() {
-      return state.manifest().config();
-    }
-
-    @Override
-    public long deletesKeptFromMillis() {
-      return state.manifest().deletesKeptFromMillis();
-    }
-
-    @Override
-    public List<LiveSegment> versions() {
-      return state.manifest().versions().stream().map(StoredSegment::live).toList();
-    }
-
-    @Override
-    public long listingsToIndex() {
-      return state.manifest().awaitingNextSchema().stream()
-          .mapToLong(each -> each.live().liveCount())
-          .sum();
-    }
-
-    @Override
-    public boolean isRevoked() {
-      return state.isRevoked();
-    }
-
-    @Override
-    public void close() {
-      if (closed.compareAndSet(false, true)) {
-        noteUse(state);
-        if (!state.equals(newest)) {
-          state.markUsed(nanos.getAsLong());
-        }
-        state.unpin();
-      }
-    }
+    state.unpin();
   }
 }
