@@ -26,12 +26,18 @@ The unreleased build had kept such rules in a folder that looked current.
 
 ## Limits and bugs
 
-Eight of the README's known issues are losses or wrong answers that no change can prevent, such as a write whose every disk is rolled back. They hid the bugs that can be fixed.
+Seven of the README's known issues are losses or wrong answers that no change can prevent, such as a write whose every disk is rolled back. They hid the bugs that can be fixed.
 Each is now stated once, beside its feature, and `known-issues/limits.txt` keeps its script.
+We first counted `minus-in-finnish-title` as an eighth, but [it was fixed](bugs/minus-in-finnish-title.md).
 
 ## The archive's README
 
 A second README would have had to repeat the limits and the known issues, and would drift. The build instead drops one section, "From source", and `ReleaseIT` checks that every path which the rest names is in the archive.
+
+## Trying it
+
+A model ran the examples of the pages on requests against the archive, with the spellings, limits and metrics that they name, and then a re-index, a restore into partitions and a forced recovery.
+One sentence was untrue: `recover` does not wait 33 s if the old primary answers. Shortening had dropped that condition, so other exceptions may have been lost in the same way. The steps for systemd were not run.
 
 ## What keeps it so
 
