@@ -38,6 +38,11 @@ and a bound would either refuse the job or forget silently. So ranges, words and
 A listing that the delete finds gets a tombstone of the delete's version, as in 0.5.0. So a variant that moves between products needs a version above the message that drops it from the old one.
 Giving it back its own version would mend that, but would let in a late put that lacks the field, which 0.5.0 promises to keep out.
 
+The floor forgets a filter as it does a tombstone, and refuses a message that is older still, for its `delete_where`. If a client sends that message's puts alone, an id whose own version
+is still known takes its put. So the manual says to drop the whole message.
+
+The look-ups have not been timed. A put that is newer than every filter makes none.
+
 ## Tests
 
 `DeletedFiltersTest`: 21 of its 34 cases failed before. The oracle keeps its own list of filters and scans it. `ReplacedProductsTest` and the simulator's clusters send such messages among their other writes.

@@ -32,6 +32,6 @@ such a member that is held for a deleted listing comes back from an export as th
 
 ## Tests
 
-`AttributeWritesTest`: 22 of its 29 cases failed before. `AttributeVersionsTest` compares random feeds with the oracle, which models attributes by itself.
+`AttributeWritesTest`: 22 of its first 29 cases failed before. `AttributeVersionsTest` compares random feeds with the oracle, which models attributes by itself.
 Of its first 54 seeds two failed, on a restored `{}` beside the version of a removed attribute. The product kept the listing as it was given, which is right, and the oracle's
 "put, then patches" dropped the empty object. The generator no longer makes that line.

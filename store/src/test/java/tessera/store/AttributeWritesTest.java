@@ -146,6 +146,41 @@ class AttributeWritesTest {
     }
   }
 
+  /** The sink's versions are its records' times, which may tie or fall. Its offsets order them. */
+  @Test
+  void aFeedsRecordsApplyInTheirOrderHoweverOftenTheyCome() {
+    List<String> forms =
+        List.of(
+            "'put':{'id':'ID','specs':{'size':'N','fit':'N'}}",
+            "'patch':{'id':'ID','specs':{'size':'N'}}",
+            "'patch':{'id':'ID','specs.size':'N'}",
+            "'patch':{'id':'ID','specs.fit':'N'}",
+            "'patch':{'id':'ID','specs.size':null}");
+    Random random = new Random(1);
+    for (int round = 0; round < 20; round++) {
+      List<String> records = new ArrayList<>();
+      for (int offset = 0; offset < 10; offset++) {
+        String line = "{" + forms.get(offset == 0 ? 0 : random.nextInt(forms.size()));
+        line = line.replace("N", "n" + offset);
+        records.add(
+            line.replace("ID", "r" + round)
+                + ",'version':%d,'origin':{'log':1,'offset':%d,'time':%1$d,'read':9,'overrides':true}}"
+                    .formatted(random.nextInt(4), offset));
+        List<String> again = records.subList(random.nextInt(offset + 1), offset + 1);
+        Saved saved =
+            save(
+                String.join("\n", records.getLast(), line.replace("ID", "plain") + "}")
+                    + "\n"
+                    + String.join("\n", again));
+
+        assertThat(saved.stale()).as("after %s", records).hasSameSizeAs(again);
+        assertThat(get("r" + round).path("specs"))
+            .as("after %s", records)
+            .isEqualTo(get("plain").path("specs"));
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
