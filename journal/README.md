@@ -197,6 +197,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The `bazaar` workload, and one command for the main number](bazaar-workload.md)
 - [Checking answers at 400M listings](checking-400m.md)
 - [Renaming and regrouping](renaming.md)
+- [Splitting what every feature passes through](splitting-the-large-classes.md)
 - [A manual that a newcomer reads](a-short-manual.md)
 
 ## Checks by testers
