@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
 import tessera.index.text.Synonyms;
@@ -24,6 +23,7 @@ import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.SeqJump;
@@ -86,7 +86,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)),
                   round.number(),
                   List.of(round),
-                  OptionalLong.of(3)),
+                  KeyLosses.at(3)),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,

@@ -71,25 +71,28 @@ final class WriteHandler {
     Arguments arguments = Arguments.of(exchange);
     long ageMillis = arguments.takeNumber("age_ms", Long.MAX_VALUE).orElse(Long.MAX_VALUE);
     arguments.refuseRest();
+    long askedNanos = System.nanoTime();
     exchange.respondWhen(
         settles.inTurn(
             () ->
                 service
                     .settle(key)
-                    .thenApplyAsync(outcome -> settlement(outcome, ageMillis), exchange::onLoop)),
+                    .thenApplyAsync(
+                        outcome -> settlement(outcome, ageMillis, askedNanos), exchange::onLoop)),
         Function.identity());
   }
 
   /** A forgotten key looks just like one that was never used. Only its age tells them apart. */
-  private static Response settlement(WriteOutcome outcome, long ageMillis) {
+  private static Response settlement(WriteOutcome outcome, long ageMillis, long askedNanos) {
     if (outcome instanceof WriteOutcome.Refused refused
         && Boolean.TRUE.equals(refused.remembered())) {
       long keptMillis = KEY_LIFE.toMillis();
       var members = Json.MAPPER.createObjectNode().put("remembered", true);
       Long sinceLoss = refused.keysKeptMillis();
       if (sinceLoss != null && sinceLoss < keptMillis) {
-        keptMillis = sinceLoss;
-        members.put("keys_kept_ms", keptMillis);
+        members.put("keys_kept_ms", sinceLoss);
+        // The request may have waited here since before the loss.
+        keptMillis = sinceLoss - Duration.ofNanos(System.nanoTime() - askedNanos).toMillis();
       }
       return Problem.of(refused.code(), refused.detail())
           .toResponse(members.put("never_applied", ageMillis <= keptMillis));

@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,15 +74,19 @@ class WritesTest extends ServerFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"5001, false", "5000, true"})
-  void norOneFromBeforeARecoveryThatGaveUpKeys(long ageMillis, boolean neverApplied)
-      throws IOException {
+  @CsvSource({"500001, 0, false", "499990, 11, false", "400000, 0, true"})
+  void norOneFromBeforeARecoveryThatGaveUpKeys(
+      long ageMillis, long heldMillis, boolean neverApplied) throws IOException {
     service.onSettle =
         _ ->
-            completedFuture(new WriteOutcome.Refused(Refusal.Code.SETTLED, "settled", true, 5000L));
+            new CompletableFuture<WriteOutcome>()
+                .completeOnTimeout(
+                    new WriteOutcome.Refused(Refusal.Code.SETTLED, "settled", true, 500_000L),
+                    heldMillis,
+                    TimeUnit.MILLISECONDS);
     var answer = call("POST /v1/writes/settle?age_ms=" + ageMillis, "{}", KEY).json();
     assertThat(answer.get("never_applied").booleanValue()).isEqualTo(neverApplied);
-    assertThat(answer.get("keys_kept_ms").longValue()).isEqualTo(5000);
+    assertThat(answer.get("keys_kept_ms").longValue()).isEqualTo(500_000);
   }
 
   @Test

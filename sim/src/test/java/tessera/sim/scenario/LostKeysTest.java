@@ -16,7 +16,10 @@ import tessera.store.config.Formats;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
 
-/** A key goes with its write, so no recovery can vouch that an older key was never used. */
+/**
+ * A key goes with its write, so a recovery can vouch for an older key only if the history that it
+ * gave up had that key's refusal too.
+ */
 class LostKeysTest extends PartitionScenario {
   private static final String KEY = "key";
   private static final String WORD = "zebrawood";
@@ -90,21 +93,106 @@ class LostKeysTest extends PartitionScenario {
   }
 
   @Test
-  void aKeyThatWasSettledBeforeARecoveryKeepsItsAnswer() {
+  void aRefusalThatWasCommittedBeforeAJumpStillVouches() {
+    soItDoesHoweverItCame(1, /* bySettling= */ false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "2, false"})
+  void soItDoesHoweverItCame(int partitions, boolean bySettling) {
+    start(Layout.of(3).withPartitions(partitions));
+    save(put(A, 0));
+    var before = (Refused) (bySettling ? settle(p) : cluster.await(writeUnder(KEY, sell(A))));
+    save(put(A, 1));
+
+    forceAJump();
+    for (int other = 0; other < 40; other++) {
+      assertThat(settle(s1, "other " + other).keysKeptMillis()).as("of a new key").isNotNull();
+    }
+    cluster.runFor(A_WHILE);
+
+    assertThat(settle(s1)).isEqualTo(before);
+    cluster.machines().forEach(Machine::restart);
+    recover();
+    assertThat(settle(s1)).isEqualTo(before);
+  }
+
+  @Test
+  void oneThatTheJumpItselfCommitsDoesNot() {
+    jumpOntoAnUncommittedRefusal(1);
+    assertNoNodeVouchesForTheKey();
+  }
+
+  @Test
+  void norDoesItWithPartitions() {
+    jumpOntoAnUncommittedRefusal(2);
+    assertNoNodeVouchesForTheKey();
+  }
+
+  private void jumpOntoAnUncommittedRefusal(int partitions) {
+    start(Layout.of(3).withPartitions(partitions));
+    save(put(A, 1));
+    cluster.checkOnlySeqs();
+    var unsent = drop(logTo(s1, s2));
+    var _ = p.call(service -> service.settle(KEY));
+    cluster.runFor(A_MOMENT);
+    List<Backup> onlyThePrimaryHasIt = cluster.machines().stream().map(Machine::backup).toList();
+    p.kill();
+    unsent.lift();
+    cluster.await("another leads", () -> !roster().lists(p.name()));
+    recover();
+    sentNanos = world.nanos();
+    assertThat(cluster.await(writeUnder(KEY, put(WORD, 1)))).isInstanceOf(Saved.class);
+
+    stopOn(onlyThePrimaryHasIt);
+    s2.wipe();
+    cluster.machines().stream().filter(each -> !each.equals(s1)).forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+    recoverWithout(p, s1);
+    s1.wipe();
+  }
+
+  @Test
+  void norDoesOneThatAnotherJumpMayHaveGivenUp() {
     start(3);
-    Refused before = settle(p);
-    cluster.awaitHealthy();
+    List<Backup> without = imagesOf(cluster.primaryGroup());
+    var _ = settle(p);
+    save(put(A, 1));
+    List<Backup> with = imagesOf(cluster.primaryGroup());
+    stopOn(without);
+    forceAJump();
+    sentNanos = world.nanos();
+    assertThat(cluster.await(writeUnder(KEY, put(WORD, 1)))).isInstanceOf(Saved.class);
+
+    stopOn(with);
+    forceAJump();
+
+    assertNoNodeVouchesForTheKey();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theTimeSinceAJumpGrowsThoughNothingIsCommitted(int partitions) {
+    start(Layout.of(3).withPartitions(partitions));
+    forceAJump();
+    cluster.runFor(ofSeconds(1));
+    sentNanos = world.nanos();
+    var _ = settle(s1);
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(settle(s1).keysKeptMillis()).isGreaterThan((world.nanos() - sentNanos) / 1_000_000);
+  }
+
+  private void forceAJump() {
+    cluster.runFor(ofSeconds(1));
     cluster.checkOnlySeqs();
     cluster.machines().forEach(Machine::kill);
     s2.wipe();
-    boot(s1, s2);
+    cluster.machines().stream().filter(each -> !each.equals(p)).forEach(Machine::start);
     cluster.runFor(A_WHILE);
-
     recoverWithout(s1, p);
+    p.wipe();
     recover();
-
-    assertThat(settle(s1).keysKeptMillis()).isNotNull();
-    assertThat(settle(s1).detail()).isEqualTo(before.detail());
   }
 
   private List<Backup> disksBeforeTheWrite() {
@@ -143,7 +231,11 @@ class LostKeysTest extends PartitionScenario {
   }
 
   private Refused settle(Machine asked) {
-    var refused = (Refused) cluster.await(asked.call(service -> service.settle(KEY)));
+    return settle(asked, KEY);
+  }
+
+  private Refused settle(Machine asked, String key) {
+    var refused = (Refused) cluster.await(asked.call(service -> service.settle(key)));
     assertThat(refused.remembered()).as("%s", refused).isTrue();
     return refused;
   }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,6 +36,7 @@ import tessera.store.file.HeaderFormat;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.EditCodec;
@@ -63,7 +63,8 @@ import tessera.store.segment.StoredSegment;
  *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
  *           (number (epoch firstSeq)... round...)?         has: 4; the rounds that are not trimmed
  *           (PREPARE placed*)?                             has: 8; one placed for each of its parts
- *           keysLostAtMillis?                              has: 16; from log format 5
+ *           keysLostAtMillis?                              has: 16; in log format 5
+ *           (atMillis sharedBeforeMillis epoch)...?        has: 32; the same from log format 6
  *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
@@ -85,6 +86,7 @@ public final class CheckpointCodec {
   private static final int HAS_ROUNDS = 4;
   private static final int HAS_PREPARED = 8;
   private static final int HAS_LOST_KEYS = 16;
+  private static final int HAS_KEY_LOSSES = 32;
   private static final long BLOCK_BYTES = 1 << 16;
 
   /** So much of a segment's patches is on the heap at a time. */
@@ -125,7 +127,7 @@ public final class CheckpointCodec {
         List<StoredSegment> segments,
         List<KeyRun> keyRuns,
         @Nullable Prepared prepared,
-        OptionalLong keysLostAtMillis) {
+        KeyLosses keyLosses) {
       return new Manifest(
           new LogState(
               head.id,
@@ -138,7 +140,7 @@ public final class CheckpointCodec {
               keyRuns,
               rounds.last(),
               rounds.untrimmed(),
-              keysLostAtMillis),
+              keyLosses),
           head.settings,
           new IndexState(
               ofKind(PartId.Kind.SEGMENT, segments),
@@ -166,17 +168,14 @@ public final class CheckpointCodec {
     }
     List<AncestorCluster> ancestors = manifest.history().ancestors();
     Prepared prepared = manifest.prepared();
-    OptionalLong keysLostAtMillis =
-        !manifest.config().formats().hasLog(Formats.FIFTH_LOG)
-            ? OptionalLong.empty()
-            : manifest.log().keysLostAtMillis();
+    int lossesKind = kindOfKeyLosses(manifest);
     boolean hasRounds = !CheckpointRounds.of(manifest.log()).equals(CheckpointRounds.NONE);
     out.writeVInt(
         (manifest.group().isPresent() ? HAS_GROUP : 0)
             | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS)
             | (hasRounds ? HAS_ROUNDS : 0)
             | (prepared == null ? 0 : HAS_PREPARED)
-            | (keysLostAtMillis.isPresent() ? HAS_LOST_KEYS : 0));
+            | lossesKind);
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
     }
@@ -193,9 +192,7 @@ public final class CheckpointCodec {
         writePlaced(out, part, use);
       }
     }
-    if (keysLostAtMillis.isPresent()) {
-      out.writeVLong(keysLostAtMillis.getAsLong());
-    }
+    writeKeyLosses(out, manifest.log().keyLosses(), lossesKind);
     out.writeVInt(manifest.allSegments().size());
     for (StoredSegment segment : manifest.allSegments()) {
       writePlaced(out, segment, use);
@@ -260,7 +257,7 @@ public final class CheckpointCodec {
       DataInput in = new ByteBuffersDataInput(blocksOf(body));
       Outline outline = readOutline(in);
       Prepared prepared = outline.prepare == null ? null : new Prepared(outline.prepare, List.of());
-      return outline.with(List.of(), List.of(), prepared, OptionalLong.empty());
+      return outline.with(List.of(), List.of(), prepared, KeyLosses.NONE);
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }
@@ -317,11 +314,7 @@ public final class CheckpointCodec {
     Outline outline = readOutline(in);
     Head head = outline.head;
     Prepared prepared = outline.prepare == null ? null : readPrepared(in, outline.prepare, locator);
-    OptionalLong keysLostAtMillis =
-        (head.has & HAS_LOST_KEYS) == 0 ? OptionalLong.empty() : OptionalLong.of(in.readVLong());
-    if (!head.settings.config().formats().hasLog(Formats.FIFTH_LOG)) {
-      keysLostAtMillis = outline.history.keysLostByMillis(head.servedMillis);
-    }
+    KeyLosses keyLosses = readKeyLosses(in, outline);
     List<StoredSegment> segments = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       Part part = Part.read(in);
@@ -338,7 +331,37 @@ public final class CheckpointCodec {
       readPlace(in, part, locator, lostParts)
           .ifPresent(place -> keyRuns.add(new KeyRun(part, place)));
     }
-    return outline.with(segments, keyRuns, prepared, keysLostAtMillis);
+    return outline.with(segments, keyRuns, prepared, keyLosses);
+  }
+
+  /** How they are written, as a bit of {@code has}. Before log format 5 they are not. */
+  private static int kindOfKeyLosses(Manifest manifest) {
+    Formats formats = manifest.config().formats();
+    if (manifest.log().keyLosses().all().isEmpty() || !formats.hasLog(Formats.FIFTH_LOG)) {
+      return 0;
+    }
+    return formats.hasLog(Formats.SIXTH_LOG) ? HAS_KEY_LOSSES : HAS_LOST_KEYS;
+  }
+
+  private static void writeKeyLosses(DataOutput out, KeyLosses losses, int kind)
+      throws IOException {
+    if (kind == HAS_LOST_KEYS) {
+      out.writeVLong(losses.lastAtMillis().orElseThrow());
+    } else if (kind == HAS_KEY_LOSSES) {
+      losses.write(out);
+    }
+  }
+
+  private static KeyLosses readKeyLosses(DataInput in, Outline outline) throws IOException {
+    Head head = outline.head;
+    if ((head.has & HAS_KEY_LOSSES) != 0) {
+      return KeyLosses.read(in);
+    } else if ((head.has & HAS_LOST_KEYS) != 0) {
+      return KeyLosses.at(in.readVLong());
+    }
+    return head.settings.config().formats().hasLog(Formats.FIFTH_LOG)
+        ? KeyLosses.NONE
+        : KeyLosses.at(outline.history.keysLostByMillis(head.servedMillis));
   }
 
   private static Head readHead(DataInput in) throws IOException {

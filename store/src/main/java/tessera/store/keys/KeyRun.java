@@ -81,7 +81,7 @@ public final class KeyRun implements StoredPart {
     return oldestMillis;
   }
 
-  long newestMillis() {
+  public long newestMillis() {
     return newestMillis;
   }
 

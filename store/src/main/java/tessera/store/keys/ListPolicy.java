@@ -5,6 +5,7 @@ package tessera.store.keys;
  * counts and rejected lines, which can take megabytes however small the request for them is.
  */
 public interface ListPolicy {
+  ListPolicy NONE = (_, _, _) -> false;
 
   boolean wants(IdempotencyKey key, long digest, int storedBytes);
 

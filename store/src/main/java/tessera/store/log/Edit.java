@@ -158,11 +158,19 @@ public sealed interface Edit {
     }
   }
 
-  /** Opens an epoch. If seq jumps, committed writes may have been given up. */
-  record Lead(SeqJump jump) implements Edit {
+  /**
+   * Opens an epoch. If seq jumps, committed writes may have been given up.
+   *
+   * @param sharedBeforeMillis see {@link tessera.store.keys.KeyLosses.Loss}
+   */
+  record Lead(SeqJump jump, long sharedBeforeMillis) implements Edit {
+    public Lead(SeqJump jump) {
+      this(jump, 0);
+    }
+
     @Override
     public int logFormat() {
-      return jump.logFormat();
+      return sharedBeforeMillis == 0 ? jump.logFormat() : Formats.SIXTH_LOG;
     }
   }
 

@@ -44,6 +44,7 @@ import tessera.store.round.SharedState;
  *             pendingSince pendingMaxLag?                              from format 4; 0 for none
  *             versionFloor floorSince versionUnit:i8                   from format 4
  * EPOCH   = 5 jump:i8
+ * EPOCH   = 20 jump:i8 sharedBeforeMillis                              unless that is 0
  * GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
  * CONFIG  = 8 as 4                                                     if the log skipped format 2
@@ -79,6 +80,7 @@ public final class EditCodec {
   private static final byte ROUND = 13;
   private static final byte CONFIG_WITH_KEY = 14;
   private static final byte ALIGN = 15;
+  private static final byte EPOCH_SHARING_KEYS = 20;
   private static final byte CONFIG_BY_NAME = 16;
 
   private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
@@ -101,9 +103,12 @@ public final class EditCodec {
         }
         writeConfig(out, config);
       }
-      case Edit.Lead(SeqJump jump) -> {
-        out.writeByte(EPOCH);
+      case Edit.Lead(SeqJump jump, long sharedBeforeMillis) -> {
+        out.writeByte(sharedBeforeMillis == 0 ? EPOCH : EPOCH_SHARING_KEYS);
         jump.write(out);
+        if (sharedBeforeMillis != 0) {
+          out.writeVLong(sharedBeforeMillis);
+        }
       }
       case Edit.Ancestors(List<Long> clusterIds) -> {
         out.writeByte(ANCESTORS);
@@ -142,6 +147,7 @@ public final class EditCodec {
       case CONFIG, CONFIG_PAST_SECOND_RELEASE, CONFIG_BY_NAME ->
           new Edit.Configure(readConfig(in, type));
       case EPOCH -> new Edit.Lead(SeqJump.read(in));
+      case EPOCH_SHARING_KEYS -> new Edit.Lead(SeqJump.read(in), in.readVLong());
       case ANCESTORS -> readAncestors(in);
       case ALIGN -> readAlign(in);
       case CONFIG_WITH_KEY -> {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.round.Round;
@@ -20,8 +21,7 @@ import tessera.store.round.RoundList;
  * @param reclaimed the group's reclaim point
  * @param round the number of the last round that was decided or published here, or 0
  * @param untrimmed in the primary's group, the last rounds, which some partition may lack
- * @param keysLostAtMillis the served time of the last recovery or restore that may have lost keys.
- *     Before log format 5 it may be any later time, and differs between nodes.
+ * @param keyLosses before log format 5 their time may be any later one, and differs between nodes
  */
 public record LogState(
     LogId id,
@@ -34,7 +34,7 @@ public record LogState(
     List<KeyRun> keyRuns,
     long round,
     List<Round> untrimmed,
-    OptionalLong keysLostAtMillis) {
+    KeyLosses keyLosses) {
   static final LogState EMPTY =
       new LogState(
           LogId.START,
@@ -47,19 +47,16 @@ public record LogState(
           List.of(),
           0,
           List.of(),
-          OptionalLong.empty());
+          KeyLosses.NONE);
 
   public LogState {
     keyRuns = List.copyOf(keyRuns);
     untrimmed = RoundList.copyOf(untrimmed);
   }
 
-  /** The served time since then, while a key that was given up could still be in use. */
+  /** The served time since the last loss, while a key that was given up could still be in use. */
   public OptionalLong keysKeptMillis() {
-    return keysLostAtMillis.stream()
-        .map(lostAt -> servedMillis - lostAt)
-        .filter(kept -> kept <= KeyRun.LIFETIME.toMillis())
-        .findAny();
+    return keyLosses.keptMillis(Long.MAX_VALUE, servedMillis);
   }
 
   /**

@@ -83,7 +83,11 @@ public final class LogTail {
     LogTail tail = new LogTail(context, manifestLog, epoch, limit, onAppend);
     try {
       manifestLog.stage();
-      tail.write(new Edit.Lead(jump), List.of());
+      long sharedBeforeMillis =
+          jump == SeqJump.NONE
+              ? 0
+              : SharedKeys.beforeMillis(manifestLog.committed(), manifestLog.log(), epoch);
+      tail.write(new Edit.Lead(jump, sharedBeforeMillis), List.of());
       if (!manifestLog.staged().isReadable()) {
         tail.write(new Edit.Configure(initial.raisedTo(Formats.LEAST_WRITTEN)), List.of());
       }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
@@ -20,6 +21,7 @@ import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.keys.IdempotencyKey;
+import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.ListPolicy;
 import tessera.store.keys.Receipt;
@@ -159,7 +161,7 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
             keyRuns(),
             round(),
             rounds,
-            log.keysLostAtMillis()),
+            log.keyLosses()),
         settings,
         index);
   }
@@ -267,6 +269,19 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
   /** What was answered to the batch that had this key. */
   public Optional<Receipt> receipt(IdempotencyKey key, ListPolicy lists) {
     return Optional.ofNullable(receipts(List.of(key), lists).get(key));
+  }
+
+  /** See {@link KeyLosses#keptMillis}. The key has a refusal. */
+  public OptionalLong keptMillisOf(IdempotencyKey key, long nowMillis) {
+    KeyLosses losses = log.keyLosses();
+    long loggedByMillis =
+        keyRuns().stream()
+            .filter(run -> run.newestMillis() < losses.sharedBeforeMillis())
+            .filter(run -> run.find(key, ListPolicy.NONE).isPresent())
+            .mapToLong(KeyRun::newestMillis)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return losses.keptMillis(loggedByMillis, nowMillis);
   }
 
   /** The receipts of those keys that are known. */

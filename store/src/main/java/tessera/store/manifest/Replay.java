@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,9 @@ import tessera.index.segment.SegmentCache;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.file.Extent;
+import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
+import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.Log;
@@ -74,7 +75,7 @@ public final class Replay {
   private Optional<Edit.Group> group;
   private long round;
   private List<Round> untrimmed;
-  private OptionalLong keysLostAtMillis;
+  private KeyLosses keyLosses;
   private @Nullable Prepared prepared;
 
   private Replay(Manifest before, LogRecord record, Parts parts) {
@@ -93,7 +94,7 @@ public final class Replay {
     group = before.group();
     round = before.round();
     untrimmed = before.log().untrimmed();
-    keysLostAtMillis = before.log().keysLostAtMillis();
+    keyLosses = before.log().keyLosses();
     prepared = before.prepared();
   }
 
@@ -151,7 +152,7 @@ public final class Replay {
             keyRuns,
             round,
             untrimmed,
-            keysLostAtMillis),
+            keyLosses),
         settings,
         new IndexState(segments, versions, deletesKeptFromMillis, prepared));
   }
@@ -229,7 +230,7 @@ public final class Replay {
 
   /** No log can show that it lacks no later write, and each of those took its key with it. */
   private void noteLostKeys() {
-    keysLostAtMillis = OptionalLong.of(servedMillis);
+    keyLosses = KeyLosses.at(servedMillis);
   }
 
   private void requireNext(Round next) {
@@ -255,11 +256,16 @@ public final class Replay {
       setConfig(config);
     }
     round = ended.number();
-    boolean isForced = SeqJump.isForcedBetween(history.lastRoundEpoch(), ended.epoch());
+    Epoch before = history.lastRoundEpoch();
     history = history.with(ended);
     advanceTo(ended.lastSeq(), ended.servedMillis());
-    if (isForced) {
-      noteLostKeys();
+    if (SeqJump.isForcedBetween(before, ended.epoch())) {
+      if (SeqJump.isForcedBetween(before, keyLosses.lastEpoch())) {
+        // This round completes the jump that the opening of its epoch began.
+        keyLosses = keyLosses.withLastAt(servedMillis);
+      } else {
+        noteLostKeys();
+      }
     }
   }
 
@@ -364,7 +370,7 @@ public final class Replay {
         && !settings.config().formats().hasLog(Formats.FIFTH_LOG)
         && config.formats().hasLog(Formats.FIFTH_LOG)) {
       // So far each node has had a bound of its own, and from here on images hold it.
-      keysLostAtMillis = history.keysLostByMillis(servedMillis);
+      keyLosses = KeyLosses.at(history.keysLostByMillis(servedMillis));
     }
     settings = next;
   }
@@ -374,8 +380,12 @@ public final class Replay {
     EpochHistory.Term term = new EpochHistory.Term(record.id(), seq, jump);
     history = history.with(term);
     seq = term.openingSeq();
-    if (jump != SeqJump.NONE) {
-      noteLostKeys();
+    boolean awaitsRound =
+        lead.jump() == SeqJump.BY_ROUND
+            && settings != null
+            && settings.config().formats().hasLog(Formats.SIXTH_LOG);
+    if (jump != SeqJump.NONE || awaitsRound) {
+      keyLosses = keyLosses.and(servedMillis, lead.sharedBeforeMillis(), record.id().epoch());
     }
   }
 

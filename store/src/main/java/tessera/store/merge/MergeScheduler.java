@@ -111,7 +111,10 @@ public final class MergeScheduler {
                     flushLoad.own(context.jobs().nanos()), context.tuning().lightMergeWidth());
     MergePolicy ofKeys =
         policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
-    long youngMillis = tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis();
+    long youngMillis =
+        Math.max(
+            tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis(),
+            tail.staged().log().keyLosses().sharedBeforeMillis());
     List<KeyRun> youngKeys =
         committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
     backpressure.judge(

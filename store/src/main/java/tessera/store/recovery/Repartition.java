@@ -180,7 +180,7 @@ public final class Repartition {
             .toList(),
         /* round= */ 0,
         List.of(),
-        first.log().keysLostAtMillis());
+        first.log().keyLosses());
   }
 
   private Manifest read(Source source, DataDirectory directory, @Nullable AlignedImages aligned) {

@@ -1,7 +1,6 @@
 package tessera.store.recovery;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.store.file.Extent;
@@ -9,6 +8,7 @@ import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.keys.KeyLosses;
 import tessera.store.log.Edit;
 import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
@@ -60,7 +60,7 @@ public final class Salvage implements Replay.Parts {
             left.keyRuns(),
             round,
             left.log().untrimmed(),
-            OptionalLong.of(left.servedMillis())),
+            KeyLosses.at(left.servedMillis())),
         left.settings(),
         left.index());
   }

@@ -4,6 +4,7 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
@@ -63,7 +64,9 @@ public final class EpochWriter extends LogWriter {
     super(context, tail, kept, blobs, /* partitions= */ 1);
     this.builders = builders;
     this.queue = new WriteQueue(builders.all().size());
-    this.servedMillis = tail.staged().servedMillis();
+    this.servedMillis =
+        Math.max(
+            tail.staged().servedMillis(), tail.staged().log().keyLosses().sharedBeforeMillis());
     this.answers = new PendingAnswers(context, tail, clusterId);
     answers.rememberRefusalsBy(this::addRefused);
     this.flusher =
@@ -82,7 +85,8 @@ public final class EpochWriter extends LogWriter {
             () -> servedMillis,
             this::reindexReport,
             flusher::configure);
-    this.settlements = new KeySettlements(context, tail, clusterId, this::advance);
+    this.settlements =
+        new KeySettlements(context, tail, clusterId, this::keptMillisOf, this::advance);
     this.reparser = new BatchReparser(context, tail, queue, answers, this::admit, this::advance);
     BulkWorker worker =
         flusher instanceof RoundRunner rounds ? rounds.newBulkWorker() : bulkFlusher;
@@ -157,6 +161,13 @@ public final class EpochWriter extends LogWriter {
     } else {
       settlements.leaveOpen(done, "the primary is changing");
     }
+  }
+
+  /** While the partitions may have writes that this log lacks, it vouches for no earlier try. */
+  private OptionalLong keptMillisOf(IdempotencyKey key) {
+    return builders.obstacle().isPresent()
+        ? OptionalLong.of(0)
+        : tail.staged().keptMillisOf(key, servedMillis);
   }
 
   @Override

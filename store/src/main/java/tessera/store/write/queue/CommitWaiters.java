@@ -64,7 +64,6 @@ final class CommitWaiters {
     if (refusal != null) {
       return waiter.isRemembered
           ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true)
-              .withKeysKept(tail.committed().log().keysKeptMillis())
           : new WriteOutcome.Refused(refusal.code(), refusal.detail());
     }
     return outcomeOfApplied(receipt, tail.committed(), clusterId);

@@ -8,9 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import tessera.index.io.CorruptDataException;
 import tessera.index.memory.HeapPool;
 import tessera.store.context.StoreContext;
@@ -52,11 +54,17 @@ public final class KeySettlements {
     private final HeapPool.Account heap;
     int readBytes;
     boolean lacksRoom;
+    OptionalLong keptMillis = OptionalLong.empty();
 
     Queued(IdempotencyKey key, Consumer<WriteOutcome> done, HeapPool.Account heap) {
       this.key = key;
       this.done = done.andThen(_ -> heap.close());
       this.heap = heap;
+    }
+
+    void finish(WriteOutcome outcome) {
+      done.accept(
+          outcome instanceof WriteOutcome.Refused no ? no.withKeysKept(keptMillis) : outcome);
     }
 
     @Override
@@ -70,14 +78,22 @@ public final class KeySettlements {
   private final StoreContext context;
   private final LogTail tail;
   private final CommitWaiters waiters;
+  private final Function<IdempotencyKey, OptionalLong> keptMillis;
   private final Runnable advance;
   private final List<Queued> queued = new ArrayList<>();
   private long bytesOnFullDisk;
 
   /**
+   * @param keptMillis for how long no batch under a refused key can have been given up, if briefly
    * @param advance calls {@link #logQueued} if no flush is running
    */
-  public KeySettlements(StoreContext context, LogTail tail, long clusterId, Runnable advance) {
+  public KeySettlements(
+      StoreContext context,
+      LogTail tail,
+      long clusterId,
+      Function<IdempotencyKey, OptionalLong> keptMillis,
+      Runnable advance) {
+    this.keptMillis = keptMillis;
     this.advance = advance;
     this.context = context;
     this.tail = tail;
@@ -143,6 +159,7 @@ public final class KeySettlements {
         refusals.put(next.key, Receipt.SETTLED);
       }
       taken.put(next, known.orElse(Receipt.SETTLED));
+      next.keptMillis = keptMillis.apply(next.key);
       readBytes += next.readBytes;
     }
     if (!refusals.isEmpty()) {
@@ -160,7 +177,7 @@ public final class KeySettlements {
     if (request.lacksRoom) {
       context.jobs().later(() -> request.done.accept(NO_ROOM));
     } else {
-      waiters.add(receipt, /* isRemembered= */ true, request.done);
+      waiters.add(receipt, /* isRemembered= */ true, request::finish);
     }
   }
 
