@@ -1,10 +1,10 @@
-"""Of the primary's group only a node that was behind is left. A restored best-effort backup has a batch, and applies its repeat again.
+"""Of the primary's group only a node that was behind is left. A restored best-effort backup has a batch, and must not apply its repeat again.
 
-With --control that node is not behind.
+The argument is the restored cluster's number of partitions. With --control that node is not behind.
 """
 import time
 
-from rig import CONTROL, Cluster, main, must, puts, until
+from rig import ARGUMENTS, CONTROL, Cluster, main, must, puts, until
 
 SALE = [{"patch": {"id": "x0"}, "add": {"stock": -1}}]
 
@@ -36,15 +36,20 @@ def test(c):
 
     new = Cluster(c.port)
     new.coordinators()
-    must("restore", "--from", c.path("shelf"), "--partitions", 1, "--name", "p0", "--data", new.path("p0"), "--coordinators", new.ensemble)
-    new.names = ["p0", "p1"]
+    partitions = int(ARGUMENTS[0])
+    restore = ["restore", "--from", c.path("shelf"), "--coordinators", new.ensemble]
+    must(*restore, "--partitions", partitions, "--name", "p0", "--data", new.path("p0"))
+    letters = "ab"[:partitions] if partitions > 1 else ""
+    for number, letter in enumerate(letters):
+        must(*restore, "--partition", number, "--name", letter + "0", "--data", new.path(letter + "0"))
+    new.names = [letter + str(i) for letter in "p" + letters for i in range(2)]
     for name in new.names:
-        new.node(name)
+        new.member(name) if letters else new.node(name)
     new.settle(new.names)
     new.write("p0", puts("z", 1))
-    new.try_write("p0", SALE, "sale-1")
+    _, repeated = new.try_write("p0", SALE, "sale-1")
     stock = new.get("p0", "/v1/listings/x0?fresh=true")["listing"]["stock"]
-    return stock != 9, "after one sale and its repeat, the stock of 10 is %d" % stock
+    return stock != 9 or repeated.get("seq") != reply["seq"], "after one sale and its repeat, the stock of 10 is %d, and the answer %s" % (stock, repeated)
 
 
 main(test)

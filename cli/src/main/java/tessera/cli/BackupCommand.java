@@ -52,11 +52,7 @@ final class BackupCommand {
             ? ""
             : ", and some partition lacks those from seq " + backup.firstTornSeq();
     String kind =
-        backup.bestEffort()
-            ? " (best effort: it may lack acknowledged writes"
-                + torn
-                + "; a repeated batch may apply twice)"
-            : "";
+        backup.bestEffort() ? " (best effort: it may lack acknowledged writes" + torn + ")" : "";
     return "snapshot %d of %s%s, %,d listings in %s"
         .formatted(
             backup.snapshot(),

@@ -54,6 +54,7 @@ final class LogRecords implements Target {
         record(new Edit.Reclaim(new LogPosition(8), 3)),
         record(new Edit.Configure(new Config("{\"é\": 1}", Limits.DEFAULT))),
         record(new Edit.Lead(SeqJump.BY_EPOCH)),
+        record(new Edit.Lead(SeqJump.BY_EPOCH, 7)),
         record(new Edit.Ancestors(List.of(7L))),
         record(new Edit.Group(inline)));
   }

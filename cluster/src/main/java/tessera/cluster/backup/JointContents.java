@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import tessera.store.checkpoint.Backup.BestEffort;
 import tessera.store.checkpoint.Backup.Contents;
 import tessera.store.checkpoint.GroupImages;
+import tessera.store.checkpoint.Image;
 import tessera.store.id.GroupId;
 import tessera.store.round.Alignment;
 
@@ -38,12 +39,25 @@ record JointContents(List<Contents> groups) {
         furthest.round(),
         furthest.history(),
         groups.stream().mapToLong(Contents::listings).sum(),
-        new GroupImages(
-                groups.getFirst().image(), groups.stream().skip(1).map(Contents::image).toList())
-            .joined(),
+        new GroupImages(groups.getFirst().image(), partitionImages()).joined(),
         own == null
             ? null
             : new BestEffort(own.rounds(), own.schemas(), alignment().firstTornSeq()));
+  }
+
+  /** Their keys are copies, which are taken only if the primary's group has lost some. */
+  private List<Image> partitionImages() {
+    List<Integer> withLostKeys =
+        isBestEffort()
+            ? alignment().withLostKeys().stream().map(GroupId::partition).toList()
+            : List.of();
+    return IntStream.range(0, groups.size() - 1)
+        .mapToObj(
+            partition -> {
+              Image whole = groups.get(partition + 1).image();
+              return withLostKeys.contains(partition) ? whole : whole.withoutKeys();
+            })
+        .toList();
   }
 
   private boolean isBestEffort() {

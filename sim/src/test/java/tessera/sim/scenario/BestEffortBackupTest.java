@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,10 +26,16 @@ import tessera.index.Refusal;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.Reader;
 import tessera.store.Store;
+import tessera.store.config.Tuning;
+import tessera.store.env.FileDisk;
+import tessera.store.env.ThreadLoop;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
+import tessera.store.write.StoreWriter;
+import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A cluster that waits gives a backup with every write that its running nodes have. */
@@ -131,6 +142,98 @@ class BestEffortBackupTest extends PartitionScenario {
   }
 
   @Test
+  void itHasTheKeyOfABatchThatThePrimarysGroupHasLost() throws Exception {
+    soItDoesInAnyLayout(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void soItDoesInAnyLayout(int partitions) throws Exception {
+    start();
+    Saved kept = saveUnder("kept", put(A, 5));
+    var oldDisks = imagesOf(cluster.primaryGroup());
+    Map<String, Saved> answers = new LinkedHashMap<>(Map.of("kept", kept));
+    for (int i = 0; i < 30; i++) {
+      String absent = "{'delete':{'id':'absent %d'},'version':1}".formatted(i);
+      answers.put("lost " + i, saveUnder("lost " + i, put(A2, i), absent));
+    }
+    cluster.runFor(A_WHILE);
+    goBackTo(cluster.primaryGroup(), oldDisks);
+
+    assertRestoresKeys(beginAt(p), partitions, answers);
+  }
+
+  @Test
+  void soItDoesIfOnlyAPartitionWithoutItsLinesKnowsOfItsRound() throws Exception {
+    start();
+    var oldDisks = imagesOf(cluster.primaryGroup());
+    drop(roundsTo(builder));
+    Saved sale = saveUnder("sale", put(A, 5));
+    goBackTo(cluster.primaryGroup(), oldDisks);
+
+    assertRestoresKeys(beginAt(p), 1, Map.of("sale", sale));
+  }
+
+  @Test
+  void soItDoesIfAnotherPrimaryDeliveredTheRoundFromItsImage() throws Exception {
+    start();
+    var oldDisks = imagesOf(cluster.primaryGroup());
+    var undelivered = drop(delivering(_ -> true));
+    Saved sale = saveUnder("sale", put(A, 5));
+    LogPosition decided = p.store().log().last().position();
+    // A copy begins at the oldest snapshot, and the partitions hold that until it is too old.
+    cluster.runFor(ofSeconds(30));
+    for (Machine each : List.of(s1, s2)) {
+      each.kill();
+      each.wipe();
+      each.start();
+      cluster.runFor(ofSeconds(2));
+      assertThat(each.store().log().retainedAfter()).isGreaterThanOrEqualTo(decided);
+    }
+    p.kill();
+    cluster.await("another leads", () -> !roster().lists(p.name()));
+    undelivered.discard();
+    cluster.await("it is published", () -> stock(A).isPresent());
+    goBackTo(cluster.primaryGroup(), oldDisks);
+
+    assertRestoresKeys(beginAt(p), 1, Map.of("sale", sale));
+  }
+
+  @Test
+  void anAppliedBatchOutranksARefusalThatWasNeverCommitted() throws Exception {
+    start();
+    var _ = imagesOf(cluster.primaryGroup());
+    var unsent = drop(logTo(s1, s2));
+    var _ = p.call(service -> service.settle("sale"));
+    cluster.runFor(A_MOMENT);
+    p.kill();
+    unsent.discard();
+    cluster.awaitPrimaryOtherThan(p);
+    cluster.runFor(A_WHILE);
+    Saved sale = saveUnder("sale", put(A, 5));
+    cluster.runFor(A_MOMENT);
+    List.of(s1, s2).forEach(Machine::kill);
+    boot(p);
+    cluster.runFor(A_WHILE);
+
+    assertRestoresKeys(beginAt(p), 1, Map.of("sale", sale));
+  }
+
+  @Test
+  void thePartitionsKeysAreLeftOutWhileThePrimarysGroupHasThemAll() throws Exception {
+    start();
+    Saved sale = saveUnder("sale", put(A, 5), put(B, 5));
+    cluster.runFor(A_MOMENT);
+    assertThat(builder.store().stats().snapshot()).isEqualTo(sale.token().seq());
+
+    Started whole = cluster.await(p.call(service -> service.backups().start()));
+    for (Started backup : List.of(whole, beginAt(p))) {
+      assertThat(backup.contents().image().blobs()).noneMatch(it -> it.name().contains("-keys-"));
+      assertRestoresKeys(backup, 1, Map.of("sale", sale));
+    }
+  }
+
+  @Test
   void oneThatCouldNotBeRestoredIsRefused() {
     start();
     save(put(A, 1));
@@ -149,6 +252,50 @@ class BestEffortBackupTest extends PartitionScenario {
     cluster.awaitHealthy();
   }
 
+  private Saved saveUnder(String key, String... lines) {
+    return (Saved) cluster.await(writeUnder(key, lines));
+  }
+
+  private void assertRestoresKeys(Started backup, int partitions, Map<String, Saved> answers)
+      throws Exception {
+    // A weakening's run gives a scenario no directory.
+    Path data = Files.createTempDirectory("restored");
+    install(backup, GroupId.primaryOf(partitions), data);
+    Map<String, CompletableFuture<WriteOutcome>> settled = new LinkedHashMap<>();
+    answers.keySet().forEach(key -> settled.put(key, new CompletableFuture<>()));
+    Consumer<Throwable> fail = why -> settled.values().forEach(it -> it.completeExceptionally(why));
+    try (FileDisk disk = FileDisk.open(data);
+        var loop = new ThreadLoop("restored", 0, fail)) {
+      Store store =
+          CompletableFuture.supplyAsync(
+                  () -> Store.open(disk, loop, new Random(1), Tuning.DEFAULT, fail::accept),
+                  loop::execute)
+              .join();
+      loop.execute(() -> settleAlone(store, settled));
+      CompletableFuture.allOf(settled.values().toArray(CompletableFuture[]::new)).join();
+      CompletableFuture.runAsync(store::close, loop::execute).join();
+    } finally {
+      IOUtils.rm(data);
+    }
+    answers.forEach(
+        (key, first) ->
+            assertThat(settled.get(key).join())
+                .as("the answer under %s", key)
+                .usingRecursiveComparison()
+                .ignoringFields("token.clusterId")
+                .isEqualTo(first));
+  }
+
+  private static void settleAlone(Store store, Map<String, CompletableFuture<WriteOutcome>> keys) {
+    Runnable commit = () -> store.log().commit(store.log().last().position());
+    commit.run();
+    store.identity().promise(store.identity().promised().next());
+    StoreWriter writer = store.lead(store.config().orElseThrow(), false, commit);
+    commit.run();
+    writer.start();
+    keys.forEach((key, outcome) -> writer.settle(key, outcome::complete));
+  }
+
   private Started beginAt(Machine node) {
     return cluster.await(node.call(service -> service.backups().startBestEffort()));
   }
@@ -160,7 +307,7 @@ class BestEffortBackupTest extends PartitionScenario {
       verdicts.put(
           group,
           JointBackupTest.readStore(
-              install(backup, group),
+              install(backup, group, Files.createTempDirectory(directory, "node")),
               store -> {
                 store.log().commit(store.log().last().position());
                 assertThat(store.keysKeptMillis()).as("the time since keys were lost").hasValue(0);
@@ -173,7 +320,7 @@ class BestEffortBackupTest extends PartitionScenario {
     return new Restored(stocks, hasToken);
   }
 
-  private Path install(Started backup, GroupId group) throws Exception {
+  private Path install(Started backup, GroupId group, Path data) throws Exception {
     Token snapshot = backup.contents().snapshot();
     var plan =
         new BackupRestore.Plan(
@@ -182,8 +329,7 @@ class BestEffortBackupTest extends PartitionScenario {
             7,
             group,
             1,
-            Optional.of(snapshot.epoch()));
-    Path data = Files.createTempDirectory(directory, "node");
+            Optional.ofNullable(backup.contents().bestEffort()).map(_ -> snapshot.epoch()));
     Machine any = cluster.running().getFirst();
     for (Blob file : plan.backup().blobs()) {
       String name = plan.files().get(file.name());

@@ -62,6 +62,7 @@ import tessera.store.segment.StoredSegment;
  *           deletesKeptFromMillis    only if CONFIG has log format 3 or later
  *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
  *           (number (epoch firstSeq)... round...)?         has: 4; the rounds that are not trimmed
+ *                                                          has: 64; each followed by keys:bytes
  *           (PREPARE placed*)?                             has: 8; one placed for each of its parts
  *           keysLostAtMillis?                              has: 16; in log format 5
  *           (atMillis sharedBeforeMillis epoch)...?        has: 32; the same from log format 6
@@ -87,6 +88,7 @@ public final class CheckpointCodec {
   private static final int HAS_PREPARED = 8;
   private static final int HAS_LOST_KEYS = 16;
   private static final int HAS_KEY_LOSSES = 32;
+  private static final int HAS_KEYS_OF_ROUNDS = 64;
   private static final long BLOCK_BYTES = 1 << 16;
 
   /** So much of a segment's patches is on the heap at a time. */
@@ -169,11 +171,13 @@ public final class CheckpointCodec {
     List<AncestorCluster> ancestors = manifest.history().ancestors();
     Prepared prepared = manifest.prepared();
     int lossesKind = kindOfKeyLosses(manifest);
-    boolean hasRounds = !CheckpointRounds.of(manifest.log()).equals(CheckpointRounds.NONE);
+    CheckpointRounds rounds = CheckpointRounds.of(manifest.log());
+    boolean hasRounds = !rounds.equals(CheckpointRounds.NONE);
     out.writeVInt(
         (manifest.group().isPresent() ? HAS_GROUP : 0)
             | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS)
             | (hasRounds ? HAS_ROUNDS : 0)
+            | (rounds.hasKeys() ? HAS_KEYS_OF_ROUNDS : 0)
             | (prepared == null ? 0 : HAS_PREPARED)
             | lossesKind);
     if (manifest.group().isPresent()) {
@@ -184,7 +188,7 @@ public final class CheckpointCodec {
     }
     writeHistory(out, manifest.history());
     if (hasRounds) {
-      CheckpointRounds.of(manifest.log()).write(out);
+      rounds.write(out);
     }
     if (prepared != null) {
       EditCodec.write(out, prepared.edit());
@@ -298,7 +302,9 @@ public final class CheckpointCodec {
         (has & HAS_ANCESTORS) == 0 ? List.of() : HistoryCodec.readAncestors(in);
     List<EpochHistory.Term> terms = readTerms(in);
     CheckpointRounds rounds =
-        (has & HAS_ROUNDS) == 0 ? CheckpointRounds.NONE : CheckpointRounds.read(in);
+        (has & HAS_ROUNDS) == 0
+            ? CheckpointRounds.NONE
+            : CheckpointRounds.read(in, (has & HAS_KEYS_OF_ROUNDS) != 0);
     EpochHistory history = new EpochHistory(terms, ancestors, rounds.terms());
     if ((has & HAS_PREPARED) == 0) {
       return new Outline(head, history, rounds, null);

@@ -90,9 +90,24 @@ public final class KeyRun implements StoredPart {
   }
 
   public Optional<Receipt> find(IdempotencyKey key, ListPolicy lists) {
+    return findOutranking(null, key, lists);
+  }
+
+  /**
+   * A restore may bring together the runs of several logs. Of a key's receipts the one with the
+   * highest seq then counts, so a batch that was applied outranks any refusal.
+   */
+  public Optional<Receipt> findOutranking(
+      @Nullable Receipt known, IdempotencyKey key, ListPolicy lists) {
+    return entryOf(key)
+        .filter(entry -> known == null || entry.seq > known.seq())
+        .map(entry -> Receipt.of(entry.digest, entry.seq, listOf(entry, lists)));
+  }
+
+  private Optional<Entry> entryOf(IdempotencyKey key) {
     return switch (filter().test(key)) {
       case ABSENT -> Optional.empty();
-      case PERHAPS -> search(key, lists);
+      case PERHAPS -> search(key);
       case DAMAGED -> {
         filter = null; // It is copied again once the file has been repaired.
         throw damaged("its filter has changed");
@@ -111,7 +126,7 @@ public final class KeyRun implements StoredPart {
     return copy;
   }
 
-  private Optional<Receipt> search(IdempotencyKey key, ListPolicy lists) {
+  private Optional<Entry> search(IdempotencyKey key) {
     long from = 0;
     long to = size - 1;
     double fromHash = Long.MIN_VALUE;
@@ -129,10 +144,7 @@ public final class KeyRun implements StoredPart {
         to = first - 1;
         toHash = (double) read.getFirst().high;
       } else {
-        return read.stream()
-            .filter(entry -> entry.key().equals(key))
-            .findFirst()
-            .map(entry -> Receipt.of(entry.digest, entry.seq, listOf(entry, lists)));
+        return read.stream().filter(entry -> entry.key().equals(key)).findFirst();
       }
     }
     return Optional.empty();

@@ -73,7 +73,9 @@ public final class KeyRunWriter {
   public static void merge(List<KeyRun> runs, OutputStream out, Arena scratch) throws IOException {
     long keys = runs.stream().mapToLong(KeyRun::size).sum();
     KeyFilter filter = new KeyFilter(scratch.allocate(KeyFilter.sizeBytes(keys), Long.BYTES));
-    PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparing(Cursor::nextKey));
+    PriorityQueue<Cursor> cursors =
+        new PriorityQueue<>(
+            Comparator.comparing(Cursor::nextKey).thenComparingLong(cursor -> -cursor.nextSeq()));
     long listsBytes = 0;
     for (KeyRun run : runs) {
       Cursor cursor = new Cursor(run, Math.toIntExact(listsBytes));
@@ -83,9 +85,12 @@ public final class KeyRunWriter {
       listsBytes += run.listsBytes();
     }
     long index = 0;
+    Entry entry = null;
     while (!cursors.isEmpty()) {
       Cursor cursor = cursors.remove();
-      Entry entry = cursor.next();
+      Entry next = cursor.next();
+      // The filter was sized for all entries, so one that is outranked repeats the one before it.
+      entry = entry != null && entry.key().equals(next.key()) ? entry : next;
       write(out, index++, entry);
       filter.add(entry.key());
       if (cursor.hasNext()) {
@@ -163,6 +168,10 @@ public final class KeyRunWriter {
 
     IdempotencyKey nextKey() {
       return ahead.getFirst().key();
+    }
+
+    long nextSeq() {
+      return ahead.getFirst().seq();
     }
 
     /** The next entry, pointing at where its list will be in the output. */

@@ -33,7 +33,8 @@ public sealed interface Edit {
 
   /**
    * Whether it adds listings or keys to the log, as opposed to steering the cluster. A change of
-   * the configuration may be what frees a full disk, so its one key does not count.
+   * the configuration may be what frees a full disk, so its one key does not count. Nor do a {@link
+   * Publish}'s, since a standby that refused one would stop every partition's writes.
    */
   default boolean carriesData() {
     return switch (this) {
@@ -238,8 +239,23 @@ public sealed interface Edit {
    * In a partition: ends a round that the primary has committed.
    *
    * @param appliesPrepared whether the pending {@link Prepare} is applied. If not, any is dropped.
+   * @param keys a copy of the round's, so that they outlive the primary's group as its batches do
    */
-  record Publish(Round round, boolean appliesPrepared) implements EndsRound {}
+  record Publish(Round round, boolean appliesPrepared, Optional<Part> keys) implements EndsRound {
+    public Publish(Round round, boolean appliesPrepared) {
+      this(round, appliesPrepared, Optional.empty());
+    }
+
+    @Override
+    public List<Part> parts() {
+      return keys.stream().toList();
+    }
+
+    @Override
+    public int logFormat() {
+      return keys.isPresent() ? Formats.SIXTH_LOG : LOG_FORMAT;
+    }
+  }
 
   /**
    * In the primary's group: decides a round, and keeps it for the partitions.

@@ -53,6 +53,7 @@ import tessera.store.round.SharedState;
  * ANCESTORS = 10 clusterId:i64...
  * PREPARE = 11 number attempt commit:part part... patchBytes
  * PUBLISH = 12 round appliesPrepared:i8
+ * PUBLISH = 21 round appliesPrepared:i8 keys:part                      if it has keys
  * ROUND   = 13 round keys:part? trimmedThrough
  * ALIGN   = 15 number seq servedMillis (epoch seqBefore openingSeq)...
  *             (epoch firstSeq)... (clusterId:i64 lastSeq)... CONFIG
@@ -81,6 +82,7 @@ public final class EditCodec {
   private static final byte CONFIG_WITH_KEY = 14;
   private static final byte ALIGN = 15;
   private static final byte EPOCH_SHARING_KEYS = 20;
+  private static final byte PUBLISH_WITH_KEYS = 21;
   private static final byte CONFIG_BY_NAME = 16;
 
   private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
@@ -124,10 +126,13 @@ public final class EditCodec {
       }
       case Edit.Align(SharedState state) -> writeAlign(out, state);
       case Edit.Prepare prepare -> writePrepare(out, prepare);
-      case Edit.Publish(Round round, boolean appliesPrepared) -> {
-        out.writeByte(PUBLISH);
+      case Edit.Publish(Round round, boolean appliesPrepared, Optional<Part> keys) -> {
+        out.writeByte(keys.isPresent() ? PUBLISH_WITH_KEYS : PUBLISH);
         writeRound(out, round);
         out.writeByte((byte) (appliesPrepared ? 1 : 0));
+        if (keys.isPresent()) {
+          keys.get().write(out);
+        }
       }
       case Edit.Decide(Round round, Optional<Part> keys, long trimmedThrough) -> {
         out.writeByte(ROUND);
@@ -159,6 +164,8 @@ public final class EditCodec {
           new Edit.Prepare(
               in.readVLong(), readAttempt(in), Part.read(in), readParts(in), in.readVLong());
       case PUBLISH -> new Edit.Publish(readRound(in), in.readByte() != 0);
+      case PUBLISH_WITH_KEYS ->
+          new Edit.Publish(readRound(in), in.readByte() != 0, Optional.of(Part.read(in)));
       case ROUND -> new Edit.Decide(readRound(in), readPart(in), in.readVLong());
       default -> throw new IOException("unknown record type " + type);
     };

@@ -3,6 +3,7 @@ package tessera.store.log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -156,6 +157,12 @@ public final class LogRecord {
   /** The checksum of all but its trailer. */
   int checksum() {
     return ValueLayouts.wrap(bytes).getInt(bytes.length - TRAILER_BYTES);
+  }
+
+  /** A copy of one of its inline parts. */
+  public byte[] bytesOf(Part part) {
+    int from = Math.toIntExact(offsetOf(part));
+    return Arrays.copyOfRange(bytes, from, from + Math.toIntExact(part.lengthBytes()));
   }
 
   /** Where one of its inline parts starts. */

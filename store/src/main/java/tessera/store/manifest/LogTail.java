@@ -2,6 +2,7 @@ package tessera.store.manifest;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.PatchSet;
@@ -22,6 +23,8 @@ import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
 import tessera.store.round.Attempt;
+import tessera.store.round.Round;
+import tessera.store.round.RoundKeys;
 
 /** The end of the log at which one epoch's primary writes. Each record is staged as it is added. */
 public final class LogTail {
@@ -140,9 +143,31 @@ public final class LogTail {
     if (edit instanceof Edit.Commit commit) {
       requireRoom(hasRoomFor(commit));
     } else if (edit instanceof Edit.Decide && edit.carriesData()) {
-      requireRoom(!context.space().isDownToHeadroom() && manifestLog.fits(edit));
+      requireRoom(hasRoomForKeys(edit));
     }
     appendIntoMargin(edit, parts);
+  }
+
+  /**
+   * Ends a round in a partition, or throws {@link DiskFullException}. Its keys are left out if they
+   * do not fit: they are a spare copy, and all writes would wait for them.
+   */
+  public void publish(Round round, boolean appliesPrepared) {
+    RoundKeys keys = round.keys();
+    Round bare = round.withKeys(null);
+    if (keys != null) {
+      Part run = Part.inline(newPartId(PartId.Kind.KEYS), keys.run());
+      var keyed = new Edit.Publish(bare, appliesPrepared, Optional.of(run));
+      if (hasRoomForKeys(keyed)) {
+        append(keyed, List.of(keys.run()));
+        return;
+      }
+    }
+    append(new Edit.Publish(bare, appliesPrepared), List.of());
+  }
+
+  private boolean hasRoomForKeys(Edit edit) {
+    return !context.space().isDownToHeadroom() && manifestLog.fits(edit);
   }
 
   /** Appends a commit as a {@code PREPARE} for the next round. Throws as {@link #append} does. */

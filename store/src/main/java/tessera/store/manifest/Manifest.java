@@ -290,9 +290,8 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
     // Run by run, so that the cache misses in a large filter overlap.
     for (KeyRun run : keyRuns()) {
       for (IdempotencyKey key : keys) {
-        if (!known.containsKey(key)) {
-          run.find(key, lists).ifPresent(receipt -> known.put(key, receipt));
-        }
+        run.findOutranking(known.get(key), key, lists)
+            .ifPresent(receipt -> known.put(key, receipt));
       }
     }
     return known;

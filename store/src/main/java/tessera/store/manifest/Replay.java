@@ -28,6 +28,7 @@ import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
 import tessera.store.part.UnopenedPart;
 import tessera.store.round.Round;
+import tessera.store.round.RoundKeys;
 import tessera.store.round.RoundList;
 import tessera.store.round.SharedState;
 import tessera.store.segment.SegmentJournals;
@@ -135,7 +136,7 @@ public final class Replay {
       case Edit.Align(SharedState state) -> align(state);
       case Edit.Group next -> group = Optional.of(next);
       case Edit.Prepare prepare -> prepare(prepare);
-      case Edit.Publish publish -> publish(publish);
+      case Edit.Publish publish -> publish(publish, /* isLogged= */ id.equals(record.id()));
       case Edit.Decide decide -> decide(decide);
     }
     segments.sort(LARGEST_FIRST);
@@ -184,8 +185,12 @@ public final class Replay {
     turnoverBytes += record.bytes().length;
   }
 
-  private void publish(Edit.Publish publish) {
+  /** A state that a record is applied to in place does not keep that record's file. */
+  private void publish(Edit.Publish publish, boolean isLogged) {
     requireNext(publish.round());
+    if (isLogged) {
+      addKeys(publish.keys());
+    }
     if (publish.appliesPrepared()) {
       require(
           prepared != null && prepared.attempt().equals(publish.round().attempt()),
@@ -213,7 +218,17 @@ public final class Replay {
   private void decide(Edit.Decide decide) {
     requireNext(decide.round());
     addKeys(decide.keys());
-    untrimmed = RoundList.copyOf(untrimmed).with(decide.round()).after(decide.trimmedThrough());
+    RoundKeys keys =
+        decide
+            .keys()
+            .filter(_ -> hasSixthLog())
+            .map(record::bytesOf)
+            .map(RoundKeys::new)
+            .orElse(null);
+    untrimmed =
+        RoundList.copyOf(untrimmed)
+            .with(decide.round().withKeys(keys))
+            .after(decide.trimmedThrough());
     end(decide.round());
   }
 
@@ -341,7 +356,9 @@ public final class Replay {
 
   /** Finds a part of this record, or of the one that it publishes. */
   private Extent locate(Part part) {
-    return prepared != null && record.edit() instanceof Edit.Publish
+    return prepared != null
+            && record.edit() instanceof Edit.Publish own
+            && !own.parts().contains(part)
         ? prepared.locate(part)
         : parts.locate(record, part);
   }
@@ -380,13 +397,13 @@ public final class Replay {
     EpochHistory.Term term = new EpochHistory.Term(record.id(), seq, jump);
     history = history.with(term);
     seq = term.openingSeq();
-    boolean awaitsRound =
-        lead.jump() == SeqJump.BY_ROUND
-            && settings != null
-            && settings.config().formats().hasLog(Formats.SIXTH_LOG);
-    if (jump != SeqJump.NONE || awaitsRound) {
+    if (jump != SeqJump.NONE || (lead.jump() == SeqJump.BY_ROUND && hasSixthLog())) {
       keyLosses = keyLosses.and(servedMillis, lead.sharedBeforeMillis(), record.id().epoch());
     }
+  }
+
+  private boolean hasSixthLog() {
+    return settings != null && settings.config().formats().hasLog(Formats.SIXTH_LOG);
   }
 
   /** Removes parts, and returns how many. Inline ones were counted as log when they came. */

@@ -38,10 +38,11 @@ public final class RoundReader {
     return committed.rounds();
   }
 
-  /** With those that are not known to be committed. */
+  /** With those that are not known to be committed. It has no keys, so that it can be sent. */
   public RoundHistory logged() {
     EpochHistory history = committed.history();
-    List<Round> recent = new ArrayList<>(committed.log().untrimmed());
+    List<Round> recent = new ArrayList<>();
+    committed.log().untrimmed().forEach(round -> recent.add(round.withKeys(null)));
     RoundsEnd end = committed.roundsEnd();
     for (LogPosition at = committed.position().next();
         !at.isAfter(log.last().position());
@@ -74,8 +75,7 @@ public final class RoundReader {
     for (long at = last;
         at > Math.max(log.retainedAfter().value(), last - MOST_RECORDS_BACK);
         at--) {
-      if (records.apply(new LogPosition(at)).edit()
-          instanceof Edit.Publish(Round round, boolean _)) {
+      if (records.apply(new LogPosition(at)).edit() instanceof Edit.Publish(Round round, _, _)) {
         long seq = recent.isEmpty() ? history.end().seq() : recent.getFirst().firstSeq() - 1;
         if (round.lastSeq() != seq) {
           // An ALIGN lies between them.

@@ -11,6 +11,7 @@ import tessera.index.write.RowSegments;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
+import tessera.store.round.Round;
 
 /**
  * The parts that the kept states share, each listed once, and an estimate of the heap that those
@@ -45,11 +46,11 @@ final class RetainedParts {
   /** Counts in the newest state. */
   void add(Manifest manifest) {
     List<StoredPart> used = manifest.parts();
-    heapBytes += ownBytes(used);
+    heapBytes += ownBytes(manifest, used);
     if (statesOfSettings.merge(manifest.settings(), 1, Integer::sum) == 1) {
       heapBytes += settingsBytes(manifest);
     }
-    newestHeapBytes = ownBytes(used) + settingsBytes(manifest);
+    newestHeapBytes = ownBytes(manifest, used) + settingsBytes(manifest);
     for (StoredPart part : used) {
       Shared shared =
           parts.computeIfAbsent(part.id(), _ -> new Shared(part, partBytes(part, manifest)));
@@ -60,7 +61,7 @@ final class RetainedParts {
 
   void remove(Manifest manifest) {
     List<StoredPart> used = manifest.parts();
-    heapBytes -= ownBytes(used);
+    heapBytes -= ownBytes(manifest, used);
     if (statesOfSettings.merge(manifest.settings(), -1, Integer::sum) == 0) {
       statesOfSettings.remove(manifest.settings());
       heapBytes -= settingsBytes(manifest);
@@ -87,8 +88,11 @@ final class RetainedParts {
     return Optional.ofNullable(parts.get(id)).map(shared -> shared.part);
   }
 
-  private static long ownBytes(List<StoredPart> used) {
-    return STATE_BYTES + STATE_BYTES_PER_PART * used.size();
+  /** It shares its earlier rounds with the states before it. */
+  private static long ownBytes(Manifest manifest, List<StoredPart> used) {
+    List<Round> rounds = manifest.log().untrimmed();
+    long keysBytes = rounds.isEmpty() ? 0 : rounds.getLast().keysBytes();
+    return STATE_BYTES + STATE_BYTES_PER_PART * used.size() + keysBytes;
   }
 
   /** An open segment has an object for each column, however few its listings. */

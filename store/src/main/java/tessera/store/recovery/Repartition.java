@@ -63,6 +63,9 @@ public final class Repartition {
   /** If the images may be of different rounds: one for each group, with at least its checkpoint. */
   private final List<Source> outlines = new ArrayList<>();
 
+  /** The partitions' runs of keys that the backup has, as parts of the ordering group, by name. */
+  private final Map<String, Part> lostKeys = new TreeMap<>();
+
   private long partsNamed;
 
   /** Takes the new cluster's first epoch, in which no leader makes parts. */
@@ -87,6 +90,10 @@ public final class Repartition {
       outlines.add(sources.getFirst());
       IntStream.range(0, oldPartitions)
           .forEach(old -> outlines.add(outlineOf(old, backup.partitions().get(old))));
+      if (group.ordersWrites()) {
+        IntStream.range(0, oldPartitions)
+            .forEach(old -> takeKeys(old, backup.partitions().get(old)));
+      }
     }
   }
 
@@ -98,6 +105,7 @@ public final class Repartition {
           (name, id) ->
               files.put(new GroupImages.Name(source.partition, name).toString(), id.name()));
     }
+    lostKeys.forEach((name, run) -> files.put(name, run.id().name()));
     return files;
   }
 
@@ -122,7 +130,8 @@ public final class Repartition {
       versions.addAll(ownShares(state.versions(), source));
     }
     return new Manifest(
-        logState(first, aligned == null ? first.seq() : aligned.lastSeq()),
+        logState(
+            first, aligned == null ? first.seq() : aligned.lastSeq(), keysOf(first, directory)),
         first.settings(),
         new IndexState(segments, versions, first.deletesKeptFromMillis(), /* prepared= */ null));
   }
@@ -149,7 +158,7 @@ public final class Repartition {
           switch (kind) {
             // An open round is dropped, but its image cannot be read without its parts.
             case IMAGE, PREPARED -> true;
-            case KEYS -> group.ordersWrites();
+            case KEYS -> group.ordersWrites() && partition == GroupId.NO_PARTITION;
             case SEGMENT, VERSIONS -> group.holdsListings();
             case CHANGES -> false;
           };
@@ -160,11 +169,31 @@ public final class Repartition {
     sources.add(new Source(partition, image, taken));
   }
 
+  private void takeKeys(int partition, Image image) {
+    for (Blob blob : image.blobs()) {
+      if (PartId.parse(blob.name()).orElseThrow().kind() == PartId.Kind.KEYS) {
+        var id = new PartId(PartId.Kind.KEYS, epoch, ++partsNamed);
+        lostKeys.put(
+            new GroupImages.Name(partition, blob.name()).toString(),
+            new Part(id, blob.lengthBytes(), (int) blob.checksum(), /* inline= */ false));
+      }
+    }
+  }
+
+  private List<KeyRun> keysOf(Manifest first, DataDirectory directory) {
+    return Stream.concat(
+            first.keyRuns().stream()
+                .map(run -> new KeyRun(sources.getFirst().renamed(run.part()), run.extent())),
+            lostKeys.values().stream()
+                .map(run -> new KeyRun(run, run.at(directory.open(run.id().name()), 0))))
+        .toList();
+  }
+
   /**
    * Rounds are counted afresh. Later seqs start in the new cluster's epoch, so that no forced
    * recovery seems to lie before its first round.
    */
-  private LogState logState(Manifest first, long seq) {
+  private LogState logState(Manifest first, long seq, List<KeyRun> keyRuns) {
     List<RoundTerm> roundTerms =
         group.isPartitioned() ? List.of(new RoundTerm(epoch, seq + 1)) : List.of();
     return new LogState(
@@ -175,9 +204,7 @@ public final class Repartition {
         first.reclaimed(),
         first.history().withRoundsAfresh(first.id(), seq, roundTerms),
         Optional.empty(),
-        first.keyRuns().stream()
-            .map(run -> new KeyRun(sources.getFirst().renamed(run.part()), run.extent()))
-            .toList(),
+        keyRuns,
         /* round= */ 0,
         List.of(),
         first.log().keyLosses());
@@ -193,7 +220,11 @@ public final class Repartition {
         CheckpointCodec.readImage(
             checkpointOf(source, directory),
             part -> part.at(directory.open(source.renamed(part).id().name()), 0),
-            new LostParts(leftOut));
+            new LostParts(
+                part ->
+                    leftOut.contains(part.name())
+                        || (part.kind() == PartId.Kind.KEYS
+                            && source.partition != GroupId.NO_PARTITION)));
     return aligned == null
         ? state
         : aligned.align(state, new GroupId(source.partition, oldPartitions));

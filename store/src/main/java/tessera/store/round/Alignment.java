@@ -51,6 +51,25 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
   }
 
   /**
+   * The partitions that between them have the keys which the primary's group lacks. One would do,
+   * but it may have had no room for some, and a partition with rounds of its own has their keys.
+   */
+  public List<GroupId> withLostKeys() {
+    if (withLosses().stream().noneMatch(GroupId::ordersWrites)) {
+      return List.of();
+    }
+    List<GroupId> furthestFirst =
+        histories.keySet().stream()
+            .filter(GroupId::holdsListings)
+            .sorted(Comparator.comparing(this::of, RoundHistory.BY_LAST_ROUND.reversed()))
+            .toList();
+    RoundHistory best = of(furthest());
+    return furthestFirst.stream()
+        .filter(group -> furthestFirst.indexOf(group) < 2 || !best.has(of(group).end()))
+        .toList();
+  }
+
+  /**
    * Up to here a group has all that the furthest has. A salvage leaves a partition no terms, and
    * may have cost it listings from before the first round too.
    */

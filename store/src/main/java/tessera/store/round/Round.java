@@ -15,6 +15,8 @@ import tessera.store.id.Epoch;
  * @param prepared the partitions that apply their {@code PREPARE} of that attempt. Others drop any
  *     that they have.
  * @param config the configuration from the end of this round on, if it sets one
+ * @param keys from log format 6, while the primary keeps it for the partitions. A record has them
+ *     as a part instead.
  */
 public record Round(
     long number,
@@ -23,7 +25,19 @@ public record Round(
     long lastSeq,
     long servedMillis,
     List<Integer> prepared,
-    @Nullable Config config) {
+    @Nullable Config config,
+    @Nullable RoundKeys keys) {
+  public Round(
+      long number,
+      Attempt attempt,
+      long firstSeq,
+      long lastSeq,
+      long servedMillis,
+      List<Integer> prepared,
+      @Nullable Config config) {
+    this(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, null);
+  }
+
   /** Of the primary that logged it, whichever delivers it. */
   public Epoch epoch() {
     return attempt.epoch();
@@ -31,5 +45,13 @@ public record Round(
 
   public Round withoutConfig() {
     return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, null);
+  }
+
+  public Round withKeys(@Nullable RoundKeys other) {
+    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, other);
+  }
+
+  public int keysBytes() {
+    return keys == null ? 0 : keys.run().length;
   }
 }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,21 @@ class KeyRunTest {
         .forEach(key -> assertThat(merged.find(key, (_, _, _) -> true)).isEmpty());
     assertThat(merged.isExpired(KeyRun.LIFETIME.toMillis() + 30)).isFalse();
     assertThat(merged.isExpired(KeyRun.LIFETIME.toMillis() + 31)).isTrue();
+  }
+
+  @Test
+  void aMergeKeepsTheReceiptWithTheHighestSeq() throws IOException {
+    SortedMap<IdempotencyKey, Receipt> applied = receipts(0, 300);
+    SortedMap<IdempotencyKey, Receipt> refused = receipts(0, 300);
+    refused.replaceAll((_, _) -> Receipt.SETTLED);
+    List<KeyRun> runs =
+        Stream.of(refused, applied, refused).map(each -> run(KeyRunWriter.build(each, 0))).toList();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    KeyRunWriter.merge(runs, out, Arena.ofAuto());
+
+    KeyRun merged = run(out.toByteArray());
+    applied.forEach(
+        (key, receipt) -> assertThat(merged.find(key, (_, _, _) -> true)).contains(receipt));
   }
 
   @Test

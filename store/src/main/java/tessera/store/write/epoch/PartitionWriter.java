@@ -22,7 +22,6 @@ import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.SlowSteps;
 import tessera.store.id.GroupId;
-import tessera.store.log.Edit;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Prepared;
@@ -285,7 +284,7 @@ public final class PartitionWriter extends LogWriter {
     }
     Schema nextSchema = tail.staged().nextSchema();
     try {
-      tail.append(new Edit.Publish(round, applies), List.of());
+      tail.publish(round, applies);
     } catch (DiskFullException evenWithBallast) {
       return;
     }

@@ -26,8 +26,10 @@ final class RoundWindow {
     double usedShare =
         (double) (servedMillis - unpublished.getFirst().servedMillis())
             / (double) config.limits().maxLag().toMillis();
-
-    long bytes = unpublished.stream().mapToLong(round -> ROUND_BYTES + configBytes(round)).sum();
+    long bytes =
+        unpublished.stream()
+            .mapToLong(round -> ROUND_BYTES + configBytes(round) + round.keysBytes())
+            .sum();
     return usedShare <= 1 && (double) bytes < (1 + usedShare) / 2 * (double) MOST_BYTES;
   }
 

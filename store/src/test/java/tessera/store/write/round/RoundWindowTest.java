@@ -13,6 +13,7 @@ import tessera.store.config.Limits;
 import tessera.store.id.Epoch;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
+import tessera.store.round.RoundKeys;
 
 class RoundWindowTest {
   private static final Duration LAG = Duration.ofMinutes(10);
@@ -36,6 +37,13 @@ class RoundWindowTest {
   void configurationsCountByTheirSize() {
     Round large = round(new Config(" ".repeat(1 << 20), LIMITS));
     assertThat(RoundWindow.isOpen(Collections.nCopies(1000, round(CONFIG)), CONFIG, 0)).isTrue();
+    assertThat(RoundWindow.isOpen(Collections.nCopies(16, large), CONFIG, 0)).isFalse();
+  }
+
+  @Test
+  void soDoKeys() {
+    Round large = round(null).withKeys(new RoundKeys(new byte[1 << 20]));
+    assertThat(RoundWindow.isOpen(Collections.nCopies(15, large), CONFIG, 0)).isTrue();
     assertThat(RoundWindow.isOpen(Collections.nCopies(16, large), CONFIG, 0)).isFalse();
   }
 
