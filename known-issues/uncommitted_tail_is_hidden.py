@@ -17,10 +17,10 @@ class WithDefaultCommits(Kafka):
         super().properties(name, {k: v for k, v in settings.items() if k != "offset.flush.interval.ms"})
 
 
-def lose_tail(c, kills_worker, loses_commits):
+def lose_tail(c, kills_worker, loses_commits, partitions=1):
     k = WithDefaultCommits(c)
     broker = next(p for p in STARTED if "kafka.Kafka" in p.args)
-    feed = Feed(c, k, c.up(1), "t", tasks_max=1)
+    feed = Feed(c, k, c.up(partitions), "t", tasks_max=1)
 
     def title(i):
         return c.get("p0", "/v1/listings/t-%d?fresh=true" % i).get("listing", {}).get("title")

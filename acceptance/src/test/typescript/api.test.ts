@@ -52,6 +52,12 @@ test("a key is settled", async () => {
   assert.equal((await write([{ delete: { id: 1 } }], "late")).error?.remembered, true);
 });
 
+test("a feed's offset only rises", async () => {
+  const raise = (offset: number, leader_epoch: number) => ok(api.POST("/v1/offsets", { body: { offsets: [{ log: 7, offset, leader_epoch }] } }));
+  await raise(30, 2);
+  assert.deepEqual((await raise(0, 3)).offsets, [{ log: 7, offset: 30, leader_epoch: 2 }]);
+});
+
 test("one listing is put, patched, read and deleted", async () => {
   const path = { id: "mug/é 1" };
   await ok(api.PUT("/v1/listings/{id}", { params: { path, header: newKey() }, body: { ...path, title: "Mug", stock: 1 } }));

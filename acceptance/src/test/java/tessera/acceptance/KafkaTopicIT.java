@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Operation;
 import tessera.client.Tessera;
 
@@ -294,6 +297,38 @@ class KafkaTopicIT {
     sink.ask("PUT", "resume", "");
 
     sink.awaitFailure("went back from offset 16 to 10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void soDoesOneThatIsLostWithEveryCommitThatNamesIt(int others) throws Exception {
+    sink.send(0, 10, "first");
+    sink.start();
+    sink.awaitRightIndex();
+    sink.stop();
+    Map<Path, Long> syncedBytes = new HashMap<>();
+    for (String topic :
+        List.of(TOPIC, "__consumer_offsets", "connect-tessera-tessera-checkpoints")) {
+      Path log = sink.kafka.logOf(new TopicPartition(topic, 0));
+      syncedBytes.put(log, Files.size(log));
+    }
+    sink.send(0, 5, "lost");
+    sink.ask("PUT", "resume", "");
+    sink.awaitRightIndex();
+
+    sink.kafka.killWorker();
+    sink.kafka.killBroker();
+    for (Map.Entry<Path, Long> synced : syncedBytes.entrySet()) {
+      try (var log = FileChannel.open(synced.getKey(), StandardOpenOption.WRITE)) {
+        log.truncate(synced.getValue());
+      }
+    }
+    sink.kafka.startBroker();
+    sink.send(10, 10 + others, "other listings");
+    sink.kafka.startWorker();
+    sink.kafka.awaitWorker();
+
+    sink.awaitFailure("went back from offset 15 to 10");
   }
 
   @Test

@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One of the API's requests, for whichever node. */
 record Request(String method, String target, Map<String, String> headers, byte[] body) {
@@ -90,6 +93,18 @@ record Request(String method, String target, Map<String, String> headers, byte[]
 
   static Request versionFloor(long floor) {
     return json("PATCH", "/v1/config/limits", "{\"version_floor\":" + floor + ",\"force\":true}");
+  }
+
+  static Request offsets(List<SourceOffset> reached) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    ArrayNode list = body.putArray("offsets");
+    for (SourceOffset each : reached) {
+      list.addObject()
+          .put("log", each.log())
+          .put("offset", each.offset())
+          .put("leader_epoch", each.leaderEpoch());
+    }
+    return json("POST", "/v1/offsets", body.toString());
   }
 
   static Request write(byte[] ndjson, @Nullable String idempotencyKey) {

@@ -73,6 +73,27 @@ public final class Tessera extends Session implements AutoCloseable {
         .run();
   }
 
+  /**
+   * Has the cluster keep these offsets, unless it has higher ones, and returns those that it then
+   * has of these logs. A feed that calls this before it writes can tell later whether its source
+   * has lost records that the index has. It is safe to repeat, and an offset of 0 only reads.
+   */
+  public List<SourceOffset> raiseOffsets(List<SourceOffset> reached) {
+    return Call.write(
+            cluster, Request.offsets(reached), Transport.countdown(cluster.timeouts.write()))
+        .run()
+        .json()
+        .required("offsets")
+        .valueStream()
+        .map(
+            each ->
+                new SourceOffset(
+                    each.required("log").asLong(),
+                    each.required("offset").asLong(),
+                    each.required("leader_epoch").asLong()))
+        .toList();
+  }
+
   /** The addresses of the nodes other than the primary that are thought to serve reads. */
   public List<String> replicas() {
     return cluster.nodes.all().stream()

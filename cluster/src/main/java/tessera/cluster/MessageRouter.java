@@ -114,6 +114,8 @@ final class MessageRouter {
           parts.admission.take(from.name(), write, reply -> self.send(from, reply));
       case WriteMessage.Settle request ->
           parts.admission.take(request, reply -> self.send(from, reply));
+      case WriteMessage.RaiseOffsets request ->
+          parts.admission.take(request, reply -> self.send(from, reply));
       case Reconfigure request -> parts.admission.take(request, reply -> self.send(from, reply));
       case WriteMessage.Relay request -> parts.relay.take(request, reply -> self.send(from, reply));
       case WriteMessage.Wanted answer -> {

@@ -25,6 +25,7 @@ import tessera.cluster.write.WriteForwarder;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.OnInvalid;
 import tessera.store.config.ConfigChange;
+import tessera.store.id.SourceOffsets;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
@@ -64,6 +65,11 @@ record NodeService(
   @Override
   public CompletableFuture<WriteOutcome> settle(String key) {
     return writes.settle(key);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> raiseOffsets(SourceOffsets reached) {
+    return writes.raiseOffsets(reached);
   }
 
   @Override

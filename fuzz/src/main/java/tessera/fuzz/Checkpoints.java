@@ -23,6 +23,8 @@ import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.id.SourceOffset;
+import tessera.store.id.SourceOffsets;
 import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
@@ -86,7 +88,8 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   List.of(new KeyRun(Part.filling(KeyRunFiles.ID, keysFile), keysFile)),
                   round.number(),
                   List.of(round),
-                  KeyLosses.at(3)),
+                  KeyLosses.at(3),
+                  new SourceOffsets(List.of(new SourceOffset(1, 2, 3)))),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,

@@ -3,6 +3,7 @@ package tessera.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import tessera.client.SourceOffset;
 import tessera.client.TesseraException;
 import tessera.kafka.Checkpoint.End;
 import tessera.kafka.Checkpoint.Layout;
@@ -104,6 +106,7 @@ final class Feed {
       followLayouts();
       if (!clusterIsProven) {
         rewindAll(honoured());
+        followCluster(nowMillis);
         clusterIsProven = true;
       }
       if (!allAreCopied) {
@@ -165,6 +168,21 @@ final class Feed {
         });
   }
 
+  /** The ends are asked for last, so that no other task can have written past them. */
+  private void followCluster(long nowMillis) {
+    Map<Long, SourceOffset> written =
+        index.raiseOffsets(
+            partitions.values().stream()
+                .map(each -> new SourceOffset(each.log(), 0, End.ANY_EPOCH))
+                .toList());
+    brokers
+        .ends(partitions.keySet(), IsolationLevel.READ_UNCOMMITTED, nowMillis)
+        .forEach(
+            (each, end) ->
+                progress(each)
+                    .followCluster(requireNonNull(written.get(progress(each).log())), end));
+  }
+
   /** What a former leader gave is read again, since the new one may lack it. */
   private void followLeaders(Ends ends) {
     partitions.forEach(
@@ -201,17 +219,21 @@ final class Feed {
     return steps;
   }
 
-  /** Kafka learns how far a write goes before the index has any of it. */
+  /** Kafka and the cluster learn how far a write goes before the index has any of it. */
   private void commitAhead(Map<TopicPartition, Step> steps, Ends ends) {
     Map<TopicPartition, Checkpoint> begun = new HashMap<>();
+    List<SourceOffset> reached = new ArrayList<>();
     steps.forEach(
         (each, step) -> {
           if (!step.records().isEmpty()) {
-            begun.put(each, progress(each).begin(step, requireNonNull(ends.sent.get(each))));
+            End sent = requireNonNull(ends.sent.get(each));
+            begun.put(each, progress(each).begin(step, sent));
+            reached.add(new SourceOffset(progress(each).log(), step.offset(), sent.leaderEpoch()));
           }
         });
     if (!begun.isEmpty()) {
       brokers.commitAll(begun);
+      index.raiseOffsets(reached);
     }
   }
 

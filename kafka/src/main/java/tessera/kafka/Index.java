@@ -1,11 +1,16 @@
 package tessera.kafka;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Operation;
 import tessera.client.Query;
 import tessera.client.RefusedException;
+import tessera.client.SourceOffset;
 import tessera.client.Tessera;
 import tessera.client.Written;
 
@@ -28,6 +33,21 @@ final class Index implements AutoCloseable {
 
   Written write(List<Operation> batch) {
     return client().writeSkippingInvalid(batch);
+  }
+
+  /** Gives, by log, the offsets that the cluster then has. */
+  Map<Long, SourceOffset> raiseOffsets(List<SourceOffset> reached) {
+    try {
+      return client().raiseOffsets(reached).stream()
+          .collect(toMap(SourceOffset::log, each -> each));
+    } catch (RefusedException refusal) {
+      if (refusal.code().equals("not_found")) {
+        throw new ConnectException(
+            "the cluster is older than the sink. Upgrade every node, and restart the task.",
+            refusal);
+      }
+      throw refusal;
+    }
   }
 
   String newestToken() {

@@ -22,6 +22,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.client.SourceOffset;
 import tessera.kafka.Checkpoint.End;
 import tessera.kafka.Checkpoint.Layout;
 import tessera.kafka.Checkpoint.Move;
@@ -152,21 +153,41 @@ final class PartitionProgress {
     if (now.leaderEpoch() <= seen.leaderEpoch()) {
       return false;
     }
-    long read = Math.min(checkpoint().furthestOffset(), seen.offset());
+    requireStillInKafka(
+        Math.min(checkpoint().furthestOffset(), seen.offset()), seen.leaderEpoch(), now);
+    checkpoint = checkpoint.withEnd(now);
+    return true;
+  }
+
+  /** Its name in the cluster. */
+  long log() {
+    return checkpoint.layout().logOf(partition.partition());
+  }
+
+  /**
+   * Kafka may have lost records together with every commit that named them. Then only the cluster
+   * knows how far the sink has written.
+   */
+  void followCluster(SourceOffset written, End now) {
+    requireStillInKafka(written.offset(), written.leaderEpoch(), now);
+    checkpoint = checkpoint.reaching(written.offset());
+  }
+
+  private void requireStillInKafka(long read, long leaderEpoch, End now) {
     if (now.offset() < read) {
       throw wentBack(read, now.offset());
     }
-    brokers.read(
-        partition,
-        Math.max(brokers.startOffset(partition), read - CHECKED_OFFSETS),
-        read,
-        each -> {
-          if (each.leaderEpoch().orElse(0) > seen.leaderEpoch()) {
-            throw wentBack(read, each.offset());
-          }
-        });
-    checkpoint = checkpoint.withEnd(now);
-    return true;
+    if (now.leaderEpoch() > leaderEpoch) {
+      brokers.read(
+          partition,
+          Math.max(brokers.startOffset(partition), read - CHECKED_OFFSETS),
+          read,
+          each -> {
+            if (each.leaderEpoch().orElse(0) > leaderEpoch) {
+              throw wentBack(read, each.offset());
+            }
+          });
+    }
   }
 
   /** Call it with the partition's records of the last poll, even if there are none. */

@@ -121,6 +121,7 @@ final class ConfigChangeHandler {
                   .put("seq", saved.token().seq())
                   .put("token", saved.token().encode()));
       case WriteOutcome.Refused refused -> WriteHandler.refusal(refused);
+      case WriteOutcome.Raised _ -> throw new IllegalStateException("a change raises no offsets");
     };
   }
 

@@ -19,6 +19,8 @@ final class ProxyGuard {
   private static final String VOUCHER = "Tessera-Proxy-Safe";
 
   /** The starts of the paths whose GET takes arguments. */
+  private static final List<String> HARMLESS_IF_LATE = List.of("/v1/writes/settle", "/v1/offsets");
+
   private static final List<String> READS = List.of("/v1/search", ListingIds.PATH, "/v1/config");
 
   private record Hazard(String word, Predicate<Exchange> isIn, Response refusal) {
@@ -97,8 +99,7 @@ final class ProxyGuard {
     if (method.equals("GET") && READS.stream().anyMatch(path::startsWith)) {
       hazards.add(BODIES);
     }
-    // A key may be settled however late.
-    if ((needed == Access.WRITE || needed == Access.ADMIN) && !path.equals("/v1/writes/settle")) {
+    if ((needed == Access.WRITE || needed == Access.ADMIN) && !HARMLESS_IF_LATE.contains(path)) {
       hazards.add(DEPARTURES);
     }
     return hazards;

@@ -76,6 +76,7 @@ final class Routes implements Application {
     add(EXPORT, "POST", "/v1/export", "export", exports::export);
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
     add(WRITE, "POST", "/v1/writes/settle", "settle", writes::settle);
+    add(WRITE, "POST", "/v1/offsets", "offsets", new OffsetsHandler(service)::raise);
 
     var backup = new BackupHandler(service);
     add(EXPORT, "POST", "/v1/backup", "backup", backup::start);

@@ -133,6 +133,7 @@ final class WriteHandler {
         yield Response.json(json);
       }
       case WriteOutcome.Refused refused -> refusal(refused);
+      case WriteOutcome.Raised _ -> throw new IllegalStateException("a batch raises no offsets");
     };
   }
 

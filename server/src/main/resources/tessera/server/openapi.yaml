@@ -320,6 +320,27 @@ paths:
         "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/offsets:
+    post:
+      operationId: raiseOffsets
+      tags: [writes]
+      summary: Raise and read how far a feed has written each of its logs
+      description: >-
+        The cluster keeps the highest offset of each log, with its `leader_epoch`, and answers with those of the
+        logs that are named. An offset of 0 only reads. It keeps the 10,000 logs that were named last.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Offsets"}
+      responses:
+        "200":
+          description: The offsets, which are durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Offsets"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/config:
     get:
       operationId: getConfig
@@ -1385,6 +1406,21 @@ components:
         fields: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
         rank: {type: string}
         analysis: {type: integer, description: "The version of the rules for text. An answer leaves it out if it is 1, though in a file that means the newest."}
+    Offsets:
+      type: object
+      required: [offsets]
+      properties:
+        offsets:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            required: [log, offset, leader_epoch]
+            properties:
+              log: {type: integer, format: int64, minimum: 0, description: The feed's name for one of its logs.}
+              offset: {type: integer, format: int64, minimum: 0, description: No record from this one on has been written.}
+              leader_epoch: {type: integer, format: int64, minimum: 0, description: The earlier records came from this leader of that log or one before it.}
+
     Config:
       type: object
       required: [snapshot, token, limits, schema, schema_since, adding]

@@ -59,6 +59,7 @@ import tessera.store.config.Formats;
 import tessera.store.config.Limits;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.SourceOffsets;
 import tessera.store.id.Token;
 import tessera.store.memory.MemoryUse;
 import tessera.store.read.Snapshot;
@@ -344,6 +345,11 @@ final class FakeService implements Service {
   @Override
   public CompletableFuture<WriteOutcome> settle(String key) {
     return onSettle.apply(key);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> raiseOffsets(SourceOffsets reached) {
+    return completedFuture(new WriteOutcome.Raised(reached));
   }
 
   @Override

@@ -78,6 +78,7 @@ class SecretsTest extends ServerFixture {
     "EXPORT, POST /v1/export",
     "WRITE, POST /v1/writes",
     "WRITE, POST /v1/writes/settle",
+    "WRITE, POST /v1/offsets",
     "WRITE, PUT /v1/listings/a",
     "WRITE, PATCH /v1/listings/a",
     "WRITE, DELETE /v1/listings/a",

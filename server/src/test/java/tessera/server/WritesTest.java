@@ -90,6 +90,14 @@ class WritesTest extends ServerFixture {
   }
 
   @Test
+  void anOffsetNeedsItsThreeNumbers() throws IOException {
+    String sound = "{\"offsets\":[{\"log\":1,\"offset\":2,\"leader_epoch\":3}]}";
+    assertThat(call("POST /v1/offsets", sound).json()).isEqualTo(json(sound));
+    assertInvalid(call("POST /v1/offsets", sound.replace("2", "-2")), "offset");
+    assertInvalid(call("POST /v1/offsets", sound.replace("\"log\":1,", "")), "each needs log");
+  }
+
+  @Test
   void aKeyIsSettledWithItsBatchsAnswerOrARefusal() throws IOException {
     String settle = "POST /v1/writes/settle";
     assertProblem(client.settle("k"), 409, "settled", "");

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.OnInvalid;
 import tessera.store.config.ConfigChange;
+import tessera.store.id.SourceOffsets;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
@@ -50,6 +51,11 @@ public interface Service {
    * later try can alter. A refusal that is not remembered says nothing about the key.
    */
   CompletableFuture<WriteOutcome> settle(String idempotencyKey);
+
+  /**
+   * Commits these offsets of a feed's logs where they are higher, and gives those that then stand.
+   */
+  CompletableFuture<WriteOutcome> raiseOffsets(SourceOffsets reached);
 
   /** Commits a change of the configuration, as {@link #write} does a batch. */
   CompletableFuture<WriteOutcome> reconfigure(

@@ -23,6 +23,7 @@ import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.env.TakeoverMessage.Agreement;
 import tessera.cluster.env.TakeoverMessage.AskAgreement;
 import tessera.cluster.env.WriteMessage.Forward;
+import tessera.cluster.env.WriteMessage.RaiseOffsets;
 import tessera.cluster.env.WriteMessage.Reconfigure;
 import tessera.cluster.env.WriteMessage.Relay;
 import tessera.cluster.env.WriteMessage.Settle;
@@ -56,7 +57,7 @@ public sealed interface Message
   default Channel channel() {
     return switch (this) {
       case Append _ -> Channel.LOG;
-      case Forward _, Reconfigure _, Settle _, Relay _ -> Channel.WRITES;
+      case Forward _, Reconfigure _, Settle _, RaiseOffsets _, Relay _ -> Channel.WRITES;
       case Deliver _, Propose _, SendAhead _, Standing _, Align _ -> Channel.WRITES;
       case AskProgress ask when ask.inOrder() -> Channel.WRITES;
       case Chunk _, BackupBytes _ -> Channel.BULK;

@@ -3,6 +3,7 @@ package tessera.cluster.env;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.OnInvalid;
 import tessera.store.config.ConfigChange;
+import tessera.store.id.SourceOffsets;
 import tessera.store.write.WriteOutcome;
 
 /** A client's write on its way to the primary, and what becomes of it. */
@@ -35,8 +36,11 @@ public sealed interface WriteMessage extends Message {
   /** Asks for a key's final answer, which comes as a {@link Forward}'s does. */
   record Settle(long id, String key) implements WriteMessage {}
 
+  /** Raises the offsets of a feed's logs. It is answered likewise, from log format 6. */
+  record RaiseOffsets(long id, SourceOffsets reached) implements WriteMessage {}
+
   /**
-   * One of those three, from a node that cannot reach the primary. Its receiver passes it on, and
+   * One of those four, from a node that cannot reach the primary. Its receiver passes it on, and
    * answers as the primary would.
    */
   record Relay(Message request) implements WriteMessage {}

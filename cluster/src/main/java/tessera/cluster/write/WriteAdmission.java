@@ -168,6 +168,16 @@ public final class WriteAdmission {
             () -> reply.accept(new Bounced(request.id())));
   }
 
+  /** So may offsets be raised. */
+  public void take(WriteMessage.RaiseOffsets request, Consumer<Message> reply) {
+    writer()
+        .ifPresentOrElse(
+            open ->
+                open.raiseOffsets(
+                    request.reached(), outcome -> reply.accept(answer(request.id(), outcome))),
+            () -> reply.accept(new Bounced(request.id())));
+  }
+
   public void onWanted(WriteMessage.Wanted answer) {
     lateRequests.onWanted(answer);
   }

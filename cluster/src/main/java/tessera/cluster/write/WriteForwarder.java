@@ -30,8 +30,11 @@ import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.index.listing.OnInvalid;
+import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
+import tessera.store.id.SourceOffsets;
 import tessera.store.write.WriteOutcome;
 
 /**
@@ -191,6 +194,21 @@ public final class WriteForwarder {
                       ? unsettled("there is no primary with a standby")
                       : outcome));
     }
+    return result;
+  }
+
+  /** Any thread. A primary of the previous release could not read the request. */
+  public CompletableFuture<WriteOutcome> raiseOffsets(SourceOffsets reached) {
+    CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
+    SourceOffsets.objectionIn(self.store().config().map(Config::formats).orElse(Formats.PREVIOUS))
+        .ifPresentOrElse(
+            why -> result.complete(refused(why)),
+            () ->
+                send(
+                    id -> new WriteMessage.RaiseOffsets(id, reached),
+                    Caller.PATIENT,
+                    () -> {},
+                    result::complete));
     return result;
   }
 
@@ -384,6 +402,8 @@ public final class WriteForwarder {
     } else if (message instanceof Wanted answer) {
       admission.onWanted(answer);
     } else if (message instanceof WriteMessage.Settle request) {
+      admission.take(request, reply -> onReply(primary, reply));
+    } else if (message instanceof WriteMessage.RaiseOffsets request) {
       admission.take(request, reply -> onReply(primary, reply));
     } else {
       admission.take((Reconfigure) message, reply -> onReply(primary, reply));

@@ -11,6 +11,7 @@ import tessera.cluster.env.Message;
 import tessera.cluster.env.WriteMessage.ClockReading;
 import tessera.cluster.env.WriteMessage.Forward;
 import tessera.cluster.env.WriteMessage.Forwarded;
+import tessera.cluster.env.WriteMessage.RaiseOffsets;
 import tessera.cluster.env.WriteMessage.Reconfigure;
 import tessera.cluster.env.WriteMessage.Relay;
 import tessera.cluster.env.WriteMessage.Settle;
@@ -38,6 +39,7 @@ public final class WriteRelay {
       case Reconfigure(long id, var change, var key, _) ->
           answer(id, writes.reconfigure(change, key, sender(id, reply)), reply);
       case Settle(long id, String key) -> answer(id, writes.settle(key), reply);
+      case RaiseOffsets(long id, var reached) -> answer(id, writes.raiseOffsets(reached), reply);
       default -> {}
     }
   }

@@ -20,6 +20,7 @@ final class Answers {
         body.put("remembered", Boolean.TRUE.equals(refused.remembered()));
         yield Answer.of(refused.code().httpStatus(), Json.bytes(body));
       }
+      case WriteOutcome.Raised _ -> throw new IllegalStateException("a batch raises no offsets");
       case WriteOutcome.Saved saved -> {
         ObjectNode body = Json.object().put("seq", saved.token().seq());
         saved.missing().forEach(body.putArray("missing")::add);

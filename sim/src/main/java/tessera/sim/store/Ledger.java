@@ -113,7 +113,7 @@ final class Ledger {
       case Saved saved ->
           throw new Violation("%s got %s and then %s", entry.key, entry.answer, saved);
       case Refused refused when refused.code().retryable() -> entry.sentTo = null;
-      case Refused refused -> throw new Violation("%s, a valid batch, got %s", entry.key, refused);
+      default -> throw new Violation("%s, a valid batch, got %s", entry.key, outcome);
     }
   }
 

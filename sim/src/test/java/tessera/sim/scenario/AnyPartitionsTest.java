@@ -165,7 +165,7 @@ class AnyPartitionsTest {
   private static String describe(WriteOutcome outcome) {
     return switch (outcome) {
       case WriteOutcome.Saved saved -> "saved " + saved.missing() + saved.stale() + saved.matched();
-      case WriteOutcome.Refused refused -> refused.toString();
+      default -> outcome.toString();
     };
   }
 }

@@ -36,6 +36,7 @@ import tessera.store.file.HeaderFormat;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.id.SourceOffsets;
 import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
@@ -66,6 +67,7 @@ import tessera.store.segment.StoredSegment;
  *           (PREPARE placed*)?                             has: 8; one placed for each of its parts
  *           keysLostAtMillis?                              has: 16; in log format 5
  *           (atMillis sharedBeforeMillis epoch)...?        has: 32; the same from log format 6
+ *           (log offset leaderEpoch)...?                   has: 128
  *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
@@ -89,6 +91,7 @@ public final class CheckpointCodec {
   private static final int HAS_LOST_KEYS = 16;
   private static final int HAS_KEY_LOSSES = 32;
   private static final int HAS_KEYS_OF_ROUNDS = 64;
+  private static final int HAS_OFFSETS = 128;
   private static final long BLOCK_BYTES = 1 << 16;
 
   /** So much of a segment's patches is on the heap at a time. */
@@ -129,7 +132,8 @@ public final class CheckpointCodec {
         List<StoredSegment> segments,
         List<KeyRun> keyRuns,
         @Nullable Prepared prepared,
-        KeyLosses keyLosses) {
+        KeyLosses keyLosses,
+        SourceOffsets offsets) {
       return new Manifest(
           new LogState(
               head.id,
@@ -142,7 +146,8 @@ public final class CheckpointCodec {
               keyRuns,
               rounds.last(),
               rounds.untrimmed(),
-              keyLosses),
+              keyLosses,
+              offsets),
           head.settings,
           new IndexState(
               ofKind(PartId.Kind.SEGMENT, segments),
@@ -171,6 +176,7 @@ public final class CheckpointCodec {
     List<AncestorCluster> ancestors = manifest.history().ancestors();
     Prepared prepared = manifest.prepared();
     int lossesKind = kindOfKeyLosses(manifest);
+    SourceOffsets offsets = manifest.log().offsets();
     CheckpointRounds rounds = CheckpointRounds.of(manifest.log());
     boolean hasRounds = !rounds.equals(CheckpointRounds.NONE);
     out.writeVInt(
@@ -179,7 +185,8 @@ public final class CheckpointCodec {
             | (hasRounds ? HAS_ROUNDS : 0)
             | (rounds.hasKeys() ? HAS_KEYS_OF_ROUNDS : 0)
             | (prepared == null ? 0 : HAS_PREPARED)
-            | lossesKind);
+            | lossesKind
+            | (offsets.all().isEmpty() ? 0 : HAS_OFFSETS));
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
     }
@@ -197,6 +204,9 @@ public final class CheckpointCodec {
       }
     }
     writeKeyLosses(out, manifest.log().keyLosses(), lossesKind);
+    if (!offsets.all().isEmpty()) {
+      offsets.write(out);
+    }
     out.writeVInt(manifest.allSegments().size());
     for (StoredSegment segment : manifest.allSegments()) {
       writePlaced(out, segment, use);
@@ -261,7 +271,7 @@ public final class CheckpointCodec {
       DataInput in = new ByteBuffersDataInput(blocksOf(body));
       Outline outline = readOutline(in);
       Prepared prepared = outline.prepare == null ? null : new Prepared(outline.prepare, List.of());
-      return outline.with(List.of(), List.of(), prepared, KeyLosses.NONE);
+      return outline.with(List.of(), List.of(), prepared, KeyLosses.NONE, SourceOffsets.NONE);
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }
@@ -321,6 +331,8 @@ public final class CheckpointCodec {
     Head head = outline.head;
     Prepared prepared = outline.prepare == null ? null : readPrepared(in, outline.prepare, locator);
     KeyLosses keyLosses = readKeyLosses(in, outline);
+    SourceOffsets offsets =
+        (head.has & HAS_OFFSETS) == 0 ? SourceOffsets.NONE : SourceOffsets.read(in);
     List<StoredSegment> segments = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       Part part = Part.read(in);
@@ -337,7 +349,7 @@ public final class CheckpointCodec {
       readPlace(in, part, locator, lostParts)
           .ifPresent(place -> keyRuns.add(new KeyRun(part, place)));
     }
-    return outline.with(segments, keyRuns, prepared, keyLosses);
+    return outline.with(segments, keyRuns, prepared, keyLosses, offsets);
   }
 
   /** How they are written, as a bit of {@code has}. Before log format 5 they are not. */

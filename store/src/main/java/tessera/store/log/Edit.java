@@ -7,6 +7,7 @@ import tessera.index.updates.PatchSet;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.id.LogPosition;
+import tessera.store.id.SourceOffsets;
 import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -41,7 +42,8 @@ public sealed interface Edit {
       case Commit _, Prepare _ -> true;
       case Merge _ -> parts().stream().anyMatch(Part::inline);
       case Decide decide -> decide.keys.isPresent() && decide.round.config() == null;
-      case Reclaim _, Configure _, Lead _, Ancestors _, Align _, Group _, Publish _ -> false;
+      case Reclaim _, Configure _, Lead _, Ancestors _, Align _, Group _, Publish _, Offsets _ ->
+          false;
     };
   }
 
@@ -203,6 +205,14 @@ public sealed interface Edit {
   }
 
   record Group(byte[] group) implements Edit {}
+
+  /** Raises the offsets of feeds' logs. It takes no seq. */
+  record Offsets(SourceOffsets reached) implements Edit {
+    @Override
+    public int logFormat() {
+      return Formats.SIXTH_LOG;
+    }
+  }
 
   /** A step of a write across partitions. */
   sealed interface OfRound extends Edit {

@@ -23,6 +23,7 @@ import tessera.store.config.SynonymRules;
 import tessera.store.config.VersionFloor;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
+import tessera.store.id.SourceOffsets;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.round.Attempt;
@@ -55,6 +56,7 @@ import tessera.store.round.SharedState;
  * PUBLISH = 12 round appliesPrepared:i8
  * PUBLISH = 21 round appliesPrepared:i8 keys:part                      if it has keys
  * ROUND   = 13 round keys:part? trimmedThrough
+ * OFFSETS = 22 (log offset leaderEpoch)...
  * ALIGN   = 15 number seq servedMillis (epoch seqBefore openingSeq)...
  *             (epoch firstSeq)... (clusterId:i64 lastSeq)... CONFIG
  *
@@ -83,6 +85,7 @@ public final class EditCodec {
   private static final byte ALIGN = 15;
   private static final byte EPOCH_SHARING_KEYS = 20;
   private static final byte PUBLISH_WITH_KEYS = 21;
+  private static final byte OFFSETS = 22;
   private static final byte CONFIG_BY_NAME = 16;
 
   private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
@@ -124,6 +127,10 @@ public final class EditCodec {
         out.writeVInt(group.length);
         out.writeBytes(group, group.length);
       }
+      case Edit.Offsets(SourceOffsets reached) -> {
+        out.writeByte(OFFSETS);
+        reached.write(out);
+      }
       case Edit.Align(SharedState state) -> writeAlign(out, state);
       case Edit.Prepare prepare -> writePrepare(out, prepare);
       case Edit.Publish(Round round, boolean appliesPrepared, Optional<Part> keys) -> {
@@ -155,6 +162,7 @@ public final class EditCodec {
       case EPOCH_SHARING_KEYS -> new Edit.Lead(SeqJump.read(in), in.readVLong());
       case ANCESTORS -> readAncestors(in);
       case ALIGN -> readAlign(in);
+      case OFFSETS -> new Edit.Offsets(SourceOffsets.read(in));
       case CONFIG_WITH_KEY -> {
         Optional<Part> keys = Optional.of(Part.read(in));
         yield new Edit.Configure(readConfig(in, in.readByte()), keys);

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.id.SourceOffsets;
 import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
@@ -34,7 +35,8 @@ public record LogState(
     List<KeyRun> keyRuns,
     long round,
     List<Round> untrimmed,
-    KeyLosses keyLosses) {
+    KeyLosses keyLosses,
+    SourceOffsets offsets) {
   static final LogState EMPTY =
       new LogState(
           LogId.START,
@@ -47,7 +49,8 @@ public record LogState(
           List.of(),
           0,
           List.of(),
-          KeyLosses.NONE);
+          KeyLosses.NONE,
+          SourceOffsets.NONE);
 
   public LogState {
     keyRuns = List.copyOf(keyRuns);

@@ -161,7 +161,8 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
             keyRuns(),
             round(),
             rounds,
-            log.keyLosses()),
+            log.keyLosses(),
+            log.offsets()),
         settings,
         index);
   }

@@ -16,6 +16,7 @@ import tessera.store.config.Formats;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
+import tessera.store.id.SourceOffsets;
 import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
@@ -77,6 +78,7 @@ public final class Replay {
   private long round;
   private List<Round> untrimmed;
   private KeyLosses keyLosses;
+  private SourceOffsets offsets;
   private @Nullable Prepared prepared;
 
   private Replay(Manifest before, LogRecord record, Parts parts) {
@@ -96,6 +98,7 @@ public final class Replay {
     round = before.round();
     untrimmed = before.log().untrimmed();
     keyLosses = before.log().keyLosses();
+    offsets = before.log().offsets();
     prepared = before.prepared();
   }
 
@@ -135,6 +138,10 @@ public final class Replay {
       }
       case Edit.Align(SharedState state) -> align(state);
       case Edit.Group next -> group = Optional.of(next);
+      case Edit.Offsets(SourceOffsets reached) -> {
+        offsets = offsets.raisedTo(reached);
+        turnoverBytes += record.bytes().length;
+      }
       case Edit.Prepare prepare -> prepare(prepare);
       case Edit.Publish publish -> publish(publish, /* isLogged= */ id.equals(record.id()));
       case Edit.Decide decide -> decide(decide);
@@ -153,7 +160,8 @@ public final class Replay {
             keyRuns,
             round,
             untrimmed,
-            keyLosses),
+            keyLosses,
+            offsets),
         settings,
         new IndexState(segments, versions, deletesKeptFromMillis, prepared));
   }

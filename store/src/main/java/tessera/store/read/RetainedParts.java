@@ -21,6 +21,7 @@ final class RetainedParts {
   // These are a little above what was measured, and KeptHeapTest holds them to that.
   private static final long STATE_BYTES = 400;
   private static final long STATE_BYTES_PER_PART = 48;
+  private static final long STATE_BYTES_PER_OFFSET = 48;
   private static final long PART_BYTES = 400;
   private static final long SEGMENT_BYTES = 1_400;
   private static final long SEGMENT_BYTES_PER_FIELD = 180;
@@ -92,7 +93,10 @@ final class RetainedParts {
   private static long ownBytes(Manifest manifest, List<StoredPart> used) {
     List<Round> rounds = manifest.log().untrimmed();
     long keysBytes = rounds.isEmpty() ? 0 : rounds.getLast().keysBytes();
-    return STATE_BYTES + STATE_BYTES_PER_PART * used.size() + keysBytes;
+    return STATE_BYTES
+        + STATE_BYTES_PER_PART * used.size()
+        + keysBytes
+        + STATE_BYTES_PER_OFFSET * manifest.log().offsets().all().size();
   }
 
   /** An open segment has an object for each column, however few its listings. */

@@ -207,7 +207,8 @@ public final class Repartition {
         keyRuns,
         /* round= */ 0,
         List.of(),
-        first.log().keyLosses());
+        first.log().keyLosses(),
+        first.log().offsets());
   }
 
   private Manifest read(Source source, DataDirectory directory, @Nullable AlignedImages aligned) {

@@ -60,7 +60,8 @@ public final class Salvage implements Replay.Parts {
             left.keyRuns(),
             round,
             left.log().untrimmed(),
-            KeyLosses.at(left.servedMillis())),
+            KeyLosses.at(left.servedMillis()),
+            left.log().offsets()),
         left.settings(),
         left.index());
   }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.store.config.ConfigChange;
 import tessera.store.id.LogPosition;
+import tessera.store.id.SourceOffsets;
 import tessera.store.part.Blob;
 import tessera.store.round.SharedState;
 
@@ -47,6 +48,9 @@ public interface StoreWriter {
    * it if there is none. If it can do neither, the outcome is {@code outcome_unknown}.
    */
   void settle(String idempotencyKey, Consumer<WriteOutcome> done);
+
+  /** Commits these offsets where they are higher, and gives {@code done} those that then stand. */
+  void raiseOffsets(SourceOffsets reached, Consumer<WriteOutcome> done);
 
   /**
    * Says whether a batch could reach it and find a standby just now, which an idle log does not

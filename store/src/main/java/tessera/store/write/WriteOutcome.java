@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.RejectedLine;
+import tessera.store.id.SourceOffsets;
 import tessera.store.id.Token;
 
 /** How one try of a batch ended. */
@@ -35,6 +36,9 @@ public sealed interface WriteOutcome {
       this(token, missing, null, null);
     }
   }
+
+  /** The offsets that a request has named, as they are now committed. */
+  record Raised(SourceOffsets offsets) implements WriteOutcome {}
 
   /**
    * This try was not applied.

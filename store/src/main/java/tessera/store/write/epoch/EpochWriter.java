@@ -4,6 +4,7 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.config.ConfigChange;
 import tessera.store.context.StoreContext;
+import tessera.store.id.SourceOffsets;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
@@ -29,6 +31,7 @@ import tessera.store.write.queue.BatchReparser;
 import tessera.store.write.queue.BulkWriter;
 import tessera.store.write.queue.Flusher;
 import tessera.store.write.queue.KeySettlements;
+import tessera.store.write.queue.OffsetWriter;
 import tessera.store.write.queue.PendingAnswers;
 import tessera.store.write.queue.Reconfigurer;
 import tessera.store.write.queue.WriteQueue;
@@ -46,6 +49,7 @@ public final class EpochWriter extends LogWriter {
 
   private final Reconfigurer reconfigurer;
   private final KeySettlements settlements;
+  private final OffsetWriter offsets;
   private final BatchReparser reparser;
 
   private long servedMillis;
@@ -87,6 +91,7 @@ public final class EpochWriter extends LogWriter {
             flusher::configure);
     this.settlements =
         new KeySettlements(context, tail, clusterId, this::keptMillisOf, this::advance);
+    this.offsets = new OffsetWriter(context, tail, clusterId);
     this.reparser = new BatchReparser(context, tail, queue, answers, this::admit, this::advance);
     BulkWorker worker =
         flusher instanceof RoundRunner rounds ? rounds.newBulkWorker() : bulkFlusher;
@@ -181,6 +186,14 @@ public final class EpochWriter extends LogWriter {
   }
 
   @Override
+  public void raiseOffsets(SourceOffsets reached, Consumer<WriteOutcome> done) {
+    Optional<String> obstacle =
+        phase == Phase.SERVING ? builders.obstacle() : Optional.of("the primary is changing");
+    obstacle.ifPresentOrElse(
+        why -> offsets.refuse(UNAVAILABLE.because(why), done), () -> offsets.raise(reached, done));
+  }
+
+  @Override
   public void setReachable(boolean reachable) {
     this.reachable = reachable;
   }
@@ -194,6 +207,7 @@ public final class EpochWriter extends LogWriter {
             && !answers.holdsRefusals()
             && reconfigurer.isEmpty()
             && settlements.isEmpty()
+            && offsets.isEmpty()
             && tail.committed().seq() == tail.staged().seq());
   }
 
@@ -208,6 +222,7 @@ public final class EpochWriter extends LogWriter {
     answers.close();
     reconfigurer.close();
     settlements.close();
+    offsets.close();
   }
 
   @Override
@@ -216,6 +231,7 @@ public final class EpochWriter extends LogWriter {
     answers.release();
     reconfigurer.release();
     settlements.release();
+    offsets.release();
   }
 
   @Override

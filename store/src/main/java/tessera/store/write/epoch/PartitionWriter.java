@@ -22,6 +22,7 @@ import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.SlowSteps;
 import tessera.store.id.GroupId;
+import tessera.store.id.SourceOffsets;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Prepared;
@@ -190,6 +191,11 @@ public final class PartitionWriter extends LogWriter {
 
   @Override
   public void settle(String key, Consumer<WriteOutcome> done) {
+    refuseAsBuilder(done);
+  }
+
+  @Override
+  public void raiseOffsets(SourceOffsets reached, Consumer<WriteOutcome> done) {
     refuseAsBuilder(done);
   }
 

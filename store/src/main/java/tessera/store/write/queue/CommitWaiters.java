@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.OUTCOME_UNKNOWN;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tessera.index.Refusal;
 import tessera.store.context.StoreContext;
 import tessera.store.id.Epoch;
@@ -18,7 +19,7 @@ import tessera.store.write.WriteOutcome;
 /** Holds answers back until all that was staged when they were decided is committed. */
 final class CommitWaiters {
   private record Waiter(
-      LogPosition position, Receipt receipt, boolean isRemembered, Consumer<WriteOutcome> done) {}
+      LogPosition position, Supplier<WriteOutcome> outcome, Consumer<WriteOutcome> done) {}
 
   private final StoreContext context;
   private final LogTail tail;
@@ -37,14 +38,18 @@ final class CommitWaiters {
    * @param isRemembered whether the receipt is logged under a key
    */
   void add(Receipt receipt, boolean isRemembered, Consumer<WriteOutcome> done) {
-    waiters.add(new Waiter(tail.staged().position(), receipt, isRemembered, done));
+    waiters.add(new Waiter(tail.staged().position(), () -> outcomeOf(receipt, isRemembered), done));
+  }
+
+  void add(WriteOutcome outcome, Consumer<WriteOutcome> done) {
+    waiters.add(new Waiter(tail.staged().position(), () -> outcome, done));
   }
 
   void release() {
     LogPosition committed = tail.committed().position();
     while (!waiters.isEmpty() && !waiters.element().position.isAfter(committed)) {
       Waiter waiter = waiters.remove();
-      send(waiter, outcomeOf(waiter));
+      send(waiter, waiter.outcome.get());
     }
   }
 
@@ -58,11 +63,10 @@ final class CommitWaiters {
     waiters.clear();
   }
 
-  private WriteOutcome outcomeOf(Waiter waiter) {
-    Receipt receipt = waiter.receipt;
+  private WriteOutcome outcomeOf(Receipt receipt, boolean isRemembered) {
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
-      return waiter.isRemembered
+      return isRemembered
           ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true)
           : new WriteOutcome.Refused(refusal.code(), refusal.detail());
     }
