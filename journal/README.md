@@ -38,6 +38,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 
 - [One order for every kind of write](write-order.md)
 - [Settling a key](settle.md)
+- [The losses that stay](losses-that-stay.md)
 - [Out-of-order versions](versions.md)
 - [Forgetting by a version floor](version-floor.md)
 - [Remembering a delete by filter](remembered-filters.md)

@@ -19,6 +19,7 @@ def test(c):
     names = c.up(1, size=3)
     feed = Feed(c, k, names, "moved")
     feed.send(range(200), "a")
+    feed.send(range(175, 200), None)  # For the others, the order of the replay decides.
     feed.wait()
     feed.grow(2)
     feed.send(range(150, 200), "b")
@@ -26,9 +27,11 @@ def test(c):
 
     feed.do("stop")
     c.program = TESSERA
-    for name in [] if CONTROL else names:
-        c.stop(name)
-        c.node(name)
+    if not CONTROL:
+        for name in names:
+            c.stop(name)
+        for name in names:
+            c.node(name)
         c.settle(names, fail_over=True)
     until(lambda: c.try_write("p0", WITH_ORIGIN)[0] == 200, 90, "origins")
     k.workers[0].terminate()
