@@ -26,7 +26,7 @@ final class Clocks {
   /** Clocks run at slightly different rates. */
   private static final Duration TRUSTED_FOR = Duration.ofMinutes(1);
 
-  /** No node's clock. An earlier release ignores it, and any other refuses it with its own. */
+  /** No node's clock. A node refuses it, and gives its own. */
   private static final String NONE = "none";
 
   private record Clock(String address, String name) {}

@@ -27,7 +27,6 @@ final class Cluster implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(500);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(3);
   private static final int TICKS_PER_REFRESH = 20;
-  private static final Request TOKEN = Request.search(Query.NOTHING.toString());
 
   final NodeSelector nodes;
   final Transport transport;
@@ -64,9 +63,7 @@ final class Cluster implements AutoCloseable {
     try {
       JsonNode described = Call.brief(this, Request.CLUSTER).run().json();
       described.required("nodes");
-      if (transport.identity.id() == null) {
-        askForToken();
-      }
+
       if (transport.identity.id() != null) {
         requireOneCluster();
         nodes.update(described);
@@ -97,10 +94,7 @@ final class Cluster implements AutoCloseable {
     if (!refusal.isFinal()) {
       return false;
     }
-    if (nodes.isSeed(node)
-        || (node.proven && !refusal.isUnread())
-        || showsItIsOwn(node, Request.STATUS)
-        || showsItIsOwn(node, TOKEN)) {
+    if (nodes.isSeed(node) || (node.proven && !refusal.isUnread()) || showsItIsOwn(node)) {
       return true;
     }
     suspect(node);
@@ -108,18 +102,9 @@ final class Cluster implements AutoCloseable {
     return false;
   }
 
-  private boolean showsItIsOwn(NodeState node, Request request) {
-    Reply reply = ask(node, request).exceptionally(silence -> null).join();
+  private boolean showsItIsOwn(NodeState node) {
+    Reply reply = ask(node, Request.STATUS).exceptionally(silence -> null).join();
     return reply != null && admits(node, reply) && transport.identity.of(reply) == Origin.OWN;
-  }
-
-  /** A node of an earlier release names its cluster only in tokens. */
-  private void askForToken() {
-    try {
-      Call.brief(this, TOKEN).run();
-    } catch (UnavailableException notServing) {
-      // Only the seeds are used, until one has answered a read or a write.
-    }
   }
 
   /** Otherwise the cluster would be that of whichever seed answered first. */
@@ -127,7 +112,7 @@ final class Cluster implements AutoCloseable {
     Map<NodeState, CompletableFuture<Reply>> answers = new HashMap<>();
     nodes.all().stream()
         .filter(seed -> !seed.proven && !seed.suspect)
-        .forEach(seed -> answers.put(seed, ask(seed, TOKEN)));
+        .forEach(seed -> answers.put(seed, ask(seed, Request.STATUS)));
     List<String> own =
         nodes.all().stream().filter(seed -> seed.proven).map(seed -> seed.address).toList();
     answers.forEach(
@@ -264,9 +249,7 @@ final class Cluster implements AutoCloseable {
   }
 
   private void refresh(NodeState source, Reply cluster) {
-    if (cluster.isOk() && !source.proven) {
-      check(source, TOKEN, reply -> {});
-    } else if (cluster.isOk()) {
+    if (cluster.isOk() && source.proven) {
       nodes.update(cluster.json());
       doubted = nodes.all().stream().noneMatch(node -> node.primary && !node.suspect);
     }

@@ -9,7 +9,7 @@ import tools.jackson.core.JsonParser;
 
 /**
  * Which cluster a client belongs to: the first that answers it. Every later request names that one,
- * and a node of another refuses it. Answers are checked too, since earlier releases do not refuse.
+ * and a node of another refuses it. Answers are checked too, since a proxy may drop the header.
  */
 final class ClusterIdentity {
   static final String HEADER = "Tessera-Cluster";

@@ -52,9 +52,7 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     if (!encode(id).equals(id) || id.equals(".") || id.equals("..")) {
       return get("/v1/listings/?id=" + encode(id) + (query.isEmpty() ? "" : "&" + query));
     }
-    return get("/v1/listings/" + id + (query.isEmpty() ? "" : "?" + query))
-        // Nodes of 0.3.0 want to be told so behind a proxy.
-        .safeBehindProxies("paths, bodies");
+    return get("/v1/listings/" + id + (query.isEmpty() ? "" : "?" + query));
   }
 
   /** Tells the node that no proxy can do this request the named harms. */

@@ -132,11 +132,9 @@ final class Write {
     } catch (RefusedException refusal) {
       if (refusal.isForFullDisk()) {
         awaitLapse(left, refusal);
-        return;
+      } else if (!refusal.code().equals("write_lost")) {
+        throw refusal;
       }
-      // 0.3.0 cannot settle, but it remembers its refusal of an empty batch under the key.
-      finalAnswer(Call.write(cluster, Request.write(new byte[0], key), left), this::noteKeysKept)
-          .ifPresent(onWritten);
     }
   }
 
@@ -158,12 +156,8 @@ final class Write {
   /** What was written under a key, if anything. Nothing else will be. */
   static Optional<Written> settle(
       Cluster cluster, String key, Supplier<Duration> left, Consumer<RefusedException> ifNothing) {
-    return finalAnswer(Call.write(cluster, Request.settle(key), left), ifNothing);
-  }
-
-  private static Optional<Written> finalAnswer(Call call, Consumer<RefusedException> ifNothing) {
     try {
-      return Optional.of(Written.of(call.run().json()));
+      return Optional.of(Written.of(Call.write(cluster, Request.settle(key), left).run().json()));
     } catch (RefusedException refusal) {
       if (isOfEveryTry(refusal)) {
         ifNothing.accept(refusal);
@@ -185,9 +179,7 @@ final class Write {
           return found;
         }
       } catch (TesseraException failure) {
-        if (failure instanceof RefusedException refusal && refusal.code().equals("not_found")) {
-          return Optional.empty(); // 0.3.0 cannot settle, and tells of no lost keys.
-        }
+
         unknown = new OutcomeUnknownException(key, this::send, failure);
         throw unknown;
       }

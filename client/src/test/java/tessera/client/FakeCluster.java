@@ -65,7 +65,6 @@ final class FakeCluster implements AutoCloseable {
   /** The node that is listed under a name which the JDK refuses before any look-up. */
   volatile int misnamed = -1;
 
-  /** Null for a release that neither gives its cluster's id nor looks at a request's. */
   volatile String id = "1";
 
   /** For how many tenths of a second the script's answers trickle in. */
@@ -179,7 +178,7 @@ final class FakeCluster implements AutoCloseable {
     if (silent && (request.target.startsWith("/health") || request.target.equals("/v1/cluster"))) {
       Thread.sleep(Long.MAX_VALUE);
     }
-    if (id != null && request.cluster != null && !request.cluster.equals(id)) {
+    if (request.cluster != null && !request.cluster.equals(id)) {
       return problem(421, "wrong_cluster");
     }
     if (request.leftMillis < 0) {
@@ -193,7 +192,7 @@ final class FakeCluster implements AutoCloseable {
       return request.node == unready ? problem(503, "lagging") : new Answer(200, "{}");
     }
     if (request.target.equals("/v1/status")) {
-      return new Answer(200, id == null ? "{}" : "{\"cluster_id\":\"" + id + "\"}");
+      return new Answer(200, "{\"cluster_id\":\"" + id + "\"}");
     }
     if (request.target.equals("/v1/cluster")) {
       String nodes =
@@ -203,7 +202,7 @@ final class FakeCluster implements AutoCloseable {
                       "{\"name\":\"n%d\",\"http\":\"%s\",\"serving\":true}"
                           .formatted(n, n == misnamed ? "shop_node:7400" : listedAt.apply(n)))
               .collect(joining(","));
-      String named = id == null ? "" : "\"cluster_id\":\"" + id + "\",";
+      String named = "\"cluster_id\":\"" + id + "\",";
       return new Answer(200, "{" + named + "\"primary\":\"n0\",\"nodes\":[" + nodes + "]}");
     }
     seen.add(request);

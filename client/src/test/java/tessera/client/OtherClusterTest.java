@@ -34,12 +34,9 @@ class OtherClusterTest {
     other.script = answersOf(2);
   }
 
-  /** As through a tunnel. A cluster without an id is one of an earlier release. */
-  @ParameterizedTest
-  @CsvSource({"1,2", ",2", "1,", ","})
-  void listedAddressesThatLeadElsewhereGetNoWriteAndGiveNoAnswer(String ownId, String otherId) {
-    own.id = ownId;
-    other.id = otherId;
+  /** As through a tunnel. */
+  @Test
+  void listedAddressesThatLeadElsewhereGetNoWriteAndGiveNoAnswer() {
     own.listedAt = other::address;
     try (Tessera tessera = own.client().connect()) {
       for (int i = 0; i < 20; i++) {
@@ -56,7 +53,7 @@ class OtherClusterTest {
     }
   }
 
-  /** As a web server does, a node that wants TLS, or one of an earlier release. */
+  /** As a web server does, or a node that wants TLS. */
   @ParameterizedTest
   @CsvSource({"404,", "404,not_found", "400,invalid_request", "401,unauthenticated"})
   void aStrangersRefusalAtAListedAddressSettlesNothing(int status, String code) {
@@ -93,10 +90,8 @@ class OtherClusterTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"1", "''"})
-  void theRefusalOfAListedNodeOfItsOwnIsFinalAtOnce(String id) {
-    own.id = id.isEmpty() ? null : id;
+  @Test
+  void theRefusalOfAListedNodeOfItsOwnIsFinalAtOnce() {
     own.listedAt = node -> own.address(1 + node % 2);
     own.script =
         request ->

@@ -179,22 +179,6 @@ class UnsettledWritesTest {
   }
 
   @Test
-  void aRefusalStandsOnAClusterThatCannotSettle() {
-    settleWith(SETTLED);
-    tessera.write("first", BATCH);
-    var tries = new AtomicLong();
-    cluster.script =
-        request -> {
-          if (request.target().equals(SETTLE)) {
-            return problem(404, "not_found");
-          }
-          return tries.incrementAndGet() == 1 ? FakeCluster.HANG_UP : SETTLED;
-        };
-
-    assertThatThrownBy(() -> tessera.write("late", BATCH)).isInstanceOf(RefusedException.class);
-  }
-
-  @Test
   void theCallerMayGiveAKeysAge() {
     settleWith(SETTLED);
     assertThat(tessera.settle("theirs", Instant.now())).isEmpty();
@@ -274,16 +258,10 @@ class UnsettledWritesTest {
   }
 
   @Test
-  void duringAnUpgradeAnEmptyBatchTakesItsKey() {
-    cluster.script =
-        request -> {
-          if (request.target().equals(SETTLE)) {
-            return problem(404, "not_found");
-          }
-          return request.body().isEmpty() ? problem(422, "key_reused") : written(9);
-        };
+  void aWriteThatARecoveryGaveUpHoldsNoLaterOne() {
+    settleWith(problem(410, "write_lost"));
     tessera.write("new", BATCH);
-    assertSent(SETTLE + " old", "/v1/writes old", "/v1/writes new");
+    assertSent(SETTLE + " old", "/v1/writes new");
   }
 
   private void settleWith(Answer answer) {
