@@ -9,6 +9,7 @@ public final class FlushTimer {
   private final Runnable onDue;
   private long dueNanos;
   private boolean isSet;
+  private boolean isPaused;
 
   public FlushTimer(StoreContext context, Runnable onDue) {
     this.context = context;
@@ -19,7 +20,8 @@ public final class FlushTimer {
   /** Begins the next interval if this one is over or need not be, or else calls back at its end. */
   public boolean tryStart(boolean isUrgent) {
     long now = context.jobs().nanos();
-    if (isUrgent || now - dueNanos >= 0) {
+    if ((isUrgent && !isPaused) || now - dueNanos >= 0) {
+      isPaused = false;
       dueNanos = now + context.tuning().flushInterval().toNanos();
       return true;
     }
@@ -28,6 +30,12 @@ public final class FlushTimer {
       context.jobs().after(Duration.ofNanos(dueNanos - now), this::ring);
     }
     return false;
+  }
+
+  /** Not even an urgent flush starts for this long. */
+  void pause(Duration time) {
+    dueNanos = context.jobs().nanos() + time.toNanos();
+    isPaused = true;
   }
 
   private void ring() {

@@ -2,8 +2,10 @@ package tessera.store.write.queue;
 
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,13 @@ public final class Flusher implements BatchLogger {
   /** No further batch joins a flush of this many lines. */
   public static final int FULL_LINES = 16_384;
 
+  /**
+   * A merge that frees room first takes all that there is, until a checkpoint lets its inputs go.
+   */
+  private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
+
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
   private final StoreContext context;
   private final LogTail tail;
   private final PendingAnswers answers;
@@ -35,6 +44,9 @@ public final class Flusher implements BatchLogger {
   private @Nullable Run running;
 
   private boolean lastWasAlone = true;
+
+  /** When deletes first found no room, if no flush has been logged since. */
+  private OptionalLong fullSinceNanos = OptionalLong.empty();
 
   /** So many requests at the head of the queue get a flush each: together they failed. */
   private int flushedAlone;
@@ -138,15 +150,31 @@ public final class Flusher implements BatchLogger {
       try {
         tail.append(commit, parts);
       } catch (DiskFullException full) {
-        refuse("the primary's disk is full");
+        if (mayWaitForRoom()) {
+          requeueAfter(0);
+          timer.pause(BETWEEN_TRIES);
+          end();
+        } else {
+          refuse("the primary's disk is full");
+        }
         onGap.run();
         return;
       } catch (RecordTooLargeException tooLarge) {
         splitOrRefuse(tooLarge);
         return;
       }
+      fullSinceNanos = OptionalLong.empty();
       requests.forEach(request -> onLogged.accept(request.batch()));
       answer();
+    }
+
+    private boolean mayWaitForRoom() {
+      if (!requests.stream().allMatch(request -> request.batch().onlyDeletes())) {
+        return false;
+      }
+      long now = context.jobs().nanos();
+      fullSinceNanos = OptionalLong.of(fullSinceNanos.orElse(now));
+      return now - fullSinceNanos.getAsLong() < WAIT_FOR_ROOM.toNanos();
     }
 
     private void splitOrRefuse(Exception failure) {
