@@ -23,6 +23,7 @@ import tessera.cluster.primary.Primary;
 import tessera.index.Refusal.Code;
 import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
+import tessera.store.config.Formats;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
 import tessera.store.write.Requester;
@@ -131,14 +132,18 @@ public final class WriteAdmission {
           lateRequests.ifSlowToAnswer(write.id(), uncount);
         };
     Schema schema;
+    Formats formats;
     long listingBytes = writer().orElseThrow().meanListingBytes();
     try (Snapshot newest = self.store().snapshots().newest()) {
       schema = newest.index().schema();
+      formats = newest.config().formats();
     }
     int partitions = self.group().partitions();
     parser.add(
         write.body().length,
-        () -> Batch.parse(write.body(), write.key(), write.onInvalid(), schema, partitions, lines),
+        () ->
+            Batch.parse(write.body(), write.key(), write.onInvalid(), schema, partitions, lines)
+                .readyFor(formats),
         batch ->
             ticket.join(
                 batch.rewrites() * listingBytes,

@@ -1,6 +1,6 @@
 package tessera.store.config;
 
-import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.Optional;
 import java.util.function.IntBinaryOperator;
@@ -78,9 +78,9 @@ public record Formats(int wire, int log, int segment, int analysis) {
     return log >= format;
   }
 
-  /** The refusal of something that a node of the previous release could not read. */
+  /** The retryable refusal of what the previous release could not read, or would do otherwise. */
   public static Refusal needsThisRelease(String what) {
-    return INVALID_REQUEST.because(
+    return UNAVAILABLE.because(
         what
             + " needs every node to run this release; the cluster allows it a minute after the last is upgraded");
   }

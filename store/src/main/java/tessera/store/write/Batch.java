@@ -20,6 +20,7 @@ import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.ListingFilter;
 import tessera.index.write.Document;
+import tessera.store.config.Formats;
 import tessera.store.keys.IdempotencyKey;
 
 /** One write request, analysed, or with the reason why it could not be. */
@@ -30,6 +31,7 @@ public final class Batch {
   public final boolean hasRules;
 
   private final boolean isBulk;
+  private final boolean selectsByWords;
   private final int rewrites;
 
   /** By line. A flush shares its lines out by them, without a cache miss on each. */
@@ -116,6 +118,7 @@ public final class Batch {
    *
    * @param share if this is one partition's share of a batch
    * @param partitions if more than 1, the batch is to be split among so many
+   * @param readsConditions whether those of a split batch are read here too
    */
   private record Source(
       byte[] ndjson,
@@ -124,7 +127,8 @@ public final class Batch {
       long digest,
       @Nullable BatchShare share,
       int partitions,
-      HeapPool.Account heap) {
+      HeapPool.Account heap,
+      boolean readsConditions) {
     int lineNumber(int place) {
       return share == null
           ? place
@@ -140,8 +144,10 @@ public final class Batch {
       long heapBytes,
       @Nullable List<RejectedLine> rejected,
       @Nullable Refusal refusal,
-      int refusedLine) {
+      int refusedLine,
+      boolean selectsByWords) {
     this.source = source;
+    this.selectsByWords = selectsByWords;
     this.rejected = rejected;
     this.heapBytes = heapBytes;
     this.lines = read;
@@ -181,7 +187,7 @@ public final class Batch {
     long digest = key == null ? 0 : IdempotencyKey.digest(ndjson);
     // The same body is another request if it skips lines.
     digest = onInvalid == OnInvalid.SKIP ? ~digest : digest;
-    return read(new Source(ndjson, onInvalid, key, digest, null, partitions, heap), schema);
+    return read(new Source(ndjson, onInvalid, key, digest, null, partitions, heap, false), schema);
   }
 
   /** The same, all or nothing. */
@@ -207,7 +213,8 @@ public final class Batch {
 
   /** One partition's share of a batch, whose lines keep the numbers that the client knows. */
   public static Batch parse(BatchShare share, Schema schema, HeapPool.Account heap) {
-    return read(new Source(share.ndjson(), OnInvalid.REFUSE, null, 0, share, 1, heap), schema);
+    return read(
+        new Source(share.ndjson(), OnInvalid.REFUSE, null, 0, share, 1, heap, false), schema);
   }
 
   private static Batch read(Source source, Schema schema) {
@@ -221,12 +228,13 @@ public final class Batch {
         rejected = valid.rejected();
         if (valid.count() == 0) {
           SplitBatch none = source.partitions > 1 ? SplitBatch.EMPTY : null;
-          return new Batch(source, schema, List.of(), none, 0, rejected, null, 0);
+          return new Batch(source, schema, List.of(), none, 0, rejected, null, 0, false);
         }
       }
       if (source.partitions > 1) {
+        SplitBatch split = split(ndjson, source, schema, reader);
         return new Batch(
-            source, schema, List.of(), split(ndjson, source, schema, reader), 0, rejected, null, 0);
+            source, schema, List.of(), split, 0, rejected, null, 0, reader.selectsByWords());
       }
       List<Line> lines = reader.read(ndjson, source::lineNumber);
       BatchShare share = source.share;
@@ -235,13 +243,30 @@ public final class Batch {
             .filter(line -> line.where() == null && !line.restoresFilter())
             .forEach(line -> share.requireOwn(line.id.bytes()));
       }
-      return new Batch(source, schema, lines, null, reader.heapBytes(), rejected, null, 0);
+      return new Batch(
+          source,
+          schema,
+          lines,
+          null,
+          reader.heapBytes(),
+          rejected,
+          null,
+          0,
+          reader.selectsByWords());
     } catch (RuntimeException failure) {
       var _ = source.heap.resize(0);
       Refusal why =
           failure instanceof Refusal refusal ? refusal : InternalErrors.refusalFor(failure);
       return new Batch(
-          source, schema, List.of(), null, 0, null, why, source.lineNumber(reader.count() + 1));
+          source,
+          schema,
+          List.of(),
+          null,
+          0,
+          null,
+          why,
+          source.lineNumber(reader.count() + 1),
+          false);
     }
   }
 
@@ -257,7 +282,8 @@ public final class Batch {
             .orElse(null);
     if (split == null
         || split.hasFilter()
-        || split.conditionalBytes() > BatchReader.MAX_FILTER_VALUES) {
+        || split.conditionalBytes()
+            > (source.readsConditions ? 0 : BatchReader.MAX_FILTER_VALUES)) {
       reader.read(ndjson, source::lineNumber);
       long splitBytes = Objects.requireNonNull(split, "a valid batch splits").sizeBytes();
       var _ = source.heap.resize(rejectedBytes + splitBytes);
@@ -288,6 +314,34 @@ public final class Batch {
                 line -> line.operation instanceof Operation.Delete && line.restored() == null);
   }
 
+  /**
+   * The same request, ready for {@link #objectionUnder} these formats. Until they rise, a primary
+   * cannot leave conditions to its builders, which may run the previous release.
+   */
+  public Batch readyFor(Formats formats) {
+    if (formats.hasLog(Formats.SIXTH_LOG) || split == null || split.conditionalBytes() == 0) {
+      return this;
+    }
+    return read(
+        new Source(
+            source.ndjson,
+            source.onInvalid,
+            key,
+            digest,
+            null,
+            source.partitions,
+            source.heap,
+            true),
+        schema);
+  }
+
+  /** Each release matches words in its own way, so none selects by them while two may run. */
+  public @Nullable Refusal objectionUnder(Formats formats) {
+    return selectsByWords && !formats.hasLog(Formats.SIXTH_LOG)
+        ? Formats.needsThisRelease("a write that selects by words or a phrase")
+        : null;
+  }
+
   /** The same request, parsed for another schema. */
   public Batch under(Schema other) {
     return read(source, other);
@@ -295,7 +349,7 @@ public final class Batch {
 
   /** The same request without its lines. Flushing it only puts the refusal under its key. */
   public Batch refusedFor(Refusal why) {
-    return new Batch(source, schema, List.of(), null, 0, null, why, 0);
+    return new Batch(source, schema, List.of(), null, 0, null, why, 0, false);
   }
 
   public static Line line(Operation operation, Schema schema) {

@@ -43,6 +43,7 @@ final class BatchReader {
   private long otherBytes;
   private int filterValues;
   private int selectingLines;
+  private boolean selectsByWords;
 
   BatchReader(Schema schema, HeapPool.Account heap) {
     this.schema = schema;
@@ -86,6 +87,10 @@ final class BatchReader {
     return lines.size();
   }
 
+  boolean selectsByWords() {
+    return selectsByWords;
+  }
+
   long heapBytes() {
     return Math.min(buildBytes + otherBytes, HeapBudget.OF_THIS_JVM.batchBytes());
   }
@@ -115,6 +120,7 @@ final class BatchReader {
     DependentOperation rule = line.rule();
     if (rule != null) {
       filterValues += rule.valueCount();
+      selectsByWords |= rule.selectsByWords();
       selectingLines += line.where() == null ? 0 : 1;
       requireAtMost(filterValues, MAX_FILTER_VALUES, "values in all its filters");
       requireAtMost(selectingLines, MAX_SELECTING_LINES, "of delete_where and patch_where");

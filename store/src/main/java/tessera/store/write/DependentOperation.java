@@ -60,6 +60,10 @@ public record DependentOperation(
         + (precondition == null ? 0 : precondition.valueCount());
   }
 
+  boolean selectsByWords() {
+    return (where != null && where.hasWords()) || (precondition != null && precondition.hasWords());
+  }
+
   /** Those of its {@code if}. */
   public int conditionCount() {
     return precondition == null ? 0 : precondition.conditionCount();

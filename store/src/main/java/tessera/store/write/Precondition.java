@@ -52,6 +52,10 @@ final class Precondition {
     return filter.conditionCount();
   }
 
+  boolean hasWords() {
+    return filter.hasWords();
+  }
+
   boolean holdsFor(@Nullable Listing listing, Schema schema) {
     if (!filter.holdsFor(listing)) {
       return false;

@@ -66,6 +66,16 @@ public final class ListingFilter {
         + count(query.exclude(), Condition::valueCount);
   }
 
+  /** Whether it has words or a phrase. */
+  public boolean hasWords() {
+    return hasWords(query.filter()) || hasWords(query.exclude());
+  }
+
+  private static boolean hasWords(List<Condition> conditions) {
+    return conditions.stream()
+        .anyMatch(each -> each instanceof Condition.Text || hasWords(each.parts()));
+  }
+
   public int conditionCount() {
     return conditionCount;
   }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.config.ConfigChange;
@@ -115,13 +116,17 @@ public final class EpochWriter extends LogWriter {
   /** Queues a request or refuses it, and starts nothing. */
   private void admit(WriteRequest request) {
     Batch batch = request.batch();
+    Refusal objection =
+        batch.refusal != null
+            ? batch.refusal
+            : batch.objectionUnder(tail.staged().config().formats());
     if (phase == Phase.CLOSED) {
       var refusal = new WriteOutcome.Refused(UNAVAILABLE, "the primary has changed");
       context.jobs().later(() -> request.done().accept(refusal));
     } else if (!batch.schema.readsRequestsAs(tail.staged().schema())) {
       queue.add(new WriteQueue.Outdated(request));
-    } else if (batch.refusal != null) {
-      answers.refuseInvalid(request, batch.refusal);
+    } else if (objection != null) {
+      answers.refuseInvalid(request, objection);
 
     } else if (phase == Phase.WAITING) {
       answers.refuse(request, UNAVAILABLE, "the primary is still taking over");

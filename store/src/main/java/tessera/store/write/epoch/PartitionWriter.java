@@ -347,7 +347,7 @@ public final class PartitionWriter extends LogWriter {
     }
     return merges.isBehind()
         ? OVERLOADED.because("merges are behind in partition " + partition)
-        : null;
+        : batch.objectionUnder(tail.staged().config().formats());
   }
 
   private void refuseAsBuilder(Consumer<WriteOutcome> done) {
