@@ -180,6 +180,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Host names](host-names.md)
 - [Running in containers](running-in-containers.md)
 - [Refusing nodes older than 0.3.0](oldest-supported-release.md)
+- [One release answers the whole of a request](mixed-releases.md)
+- [Deleting what only a running 0.4.0 needed](deleting-0.4.0.md)
 - [Names in an object store are not used again](backup-names-in-object-stores.md)
 - [Raising the formats once, before any fix](formats-of-0.5.0.md)
 

@@ -17,6 +17,7 @@ record Release(Path home) {
   static final String SECOND = "7a438ea";
   static final String THIRD = "b0245f45";
   static final String FOURTH = "b0401fef";
+  static final String FIFTH = "ddf90802";
 
   /** What {@code bin/unpack-release} ends with if the history lacks the commit. */
   private static final int NO_SUCH_COMMIT = 3;

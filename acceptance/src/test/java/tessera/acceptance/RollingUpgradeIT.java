@@ -18,7 +18,6 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Await;
-import tessera.client.NodeClient;
 import tools.jackson.databind.JsonNode;
 
 class RollingUpgradeIT extends Upgrade {
@@ -27,30 +26,34 @@ class RollingUpgradeIT extends Upgrade {
   @ParameterizedTest
   @ValueSource(strings = {"market", "reference"})
   void aClusterTakesItOneNodeAtATimeUnderLoad(String workload) throws Exception {
-    startOn(Release.FOURTH, workload);
-    shop.onPreviousRelease.addAll(cluster.nodes);
+    startOn(Release.FIFTH, workload);
+    beginToMix();
     JsonNode oldFormats = formats();
     String first = cluster.withRole("standby").getFirst();
     String last = cluster.withRole("standby").getLast();
     List<String> allButLast = cluster.nodes.stream().filter(node -> !node.equals(last)).toList();
     shop.open();
+    shop.keep(fixed::askAnyNode);
 
     // A new node copies from old ones, and then is their primary.
     replaceWithEmpty(first, THIS);
-    makePrimary(first);
+    makeLeader(first);
+    assertWritesByWordsWait();
+    fixed.assertCursorsAreRefusedBetween(last, first);
     addField("weight", "integer");
     // An old node copies from new ones, and then is their primary.
     for (String node : allButLast) {
       replace(node, THIS);
     }
     replaceWithEmpty(last, previous);
-    makePrimary(last);
+    makeLeader(last);
     assertNothingIsForgotten("late under an old primary");
     // The first goes back, with all that it wrote as a new primary and as a new replica.
     replace(first, previous);
-    makePrimary(first);
+    makeLeader(first);
     shop.readEveryNode();
-    shop.browseEveryNode();
+    fixed.askEach(cluster.nodes);
+    fixed.assertThePreviousReleaseAnswersFor(List.of(first, last));
     assertThat(formats()).isEqualTo(oldFormats);
 
     for (String coordinator : cluster.coordinators) {
@@ -61,9 +64,10 @@ class RollingUpgradeIT extends Upgrade {
     replace(last, THIS);
     replace(first, THIS);
 
-    shop.assertCursorsWithWordsPassed();
+    endTheMix();
     Await.until("the newest formats", UNTIL_THE_FORMATS_RISE, () -> formats().equals(newest()));
     assertNothingIsForgotten("late on the newest formats");
+    assertWritesByWordsAreTaken();
     shop.readEveryNode();
     shop.pause();
     awaitTheEndOfTheOldSegments();
@@ -76,11 +80,7 @@ class RollingUpgradeIT extends Upgrade {
 
   @Override
   void start(String node, Release release) throws Exception {
-    if (release.equals(previous)) {
-      shop.onPreviousRelease.add(node);
-    } else {
-      shop.onPreviousRelease.remove(node);
-    }
+    noteThePreviousRelease(List.of(node), release.equals(previous));
     super.start(node, release);
   }
 
@@ -88,25 +88,6 @@ class RollingUpgradeIT extends Upgrade {
     stop(node);
     PathUtils.deleteDirectory(cluster.process(node).data());
     start(node, release);
-  }
-
-  /** Only a standby can take over, and a node becomes one when another stops. */
-  private void makePrimary(String node) throws Exception {
-    while (cluster.withRole("replica").contains(node)) {
-      String standby = cluster.withRole("standby").getFirst();
-      stop(standby);
-      Await.until(
-          node + " to be a standby", PATIENCE, () -> !cluster.withRole("replica").contains(node));
-      cluster.process(standby).start(MixedCluster.SMALL_JVM);
-      cluster.awaitHealth();
-    }
-    if (!primary().equals(node)) {
-      try (var operator = new NodeClient(http(node))) {
-        assertThat(operator.handOver(node).json().path("primary").asString()).isEqualTo(node);
-      }
-    }
-    cluster.awaitHealth();
-    Thread.sleep(Duration.ofSeconds(5));
   }
 
   private void awaitTheEndOfTheOldSegments() throws InterruptedException {

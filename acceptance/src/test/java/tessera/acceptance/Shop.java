@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -68,9 +66,6 @@ final class Shop implements AutoCloseable {
   private final Session shopper;
   private final AtomicLong batches = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
-  final Set<String> onPreviousRelease = ConcurrentHashMap.newKeySet();
-  private final AtomicLong cursorsPassed = new AtomicLong();
-  private final AtomicLong cursorsRefused = new AtomicLong();
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> running = new ArrayList<>();
@@ -132,9 +127,14 @@ final class Shop implements AutoCloseable {
 
   /** Keeps writing and reading until {@link #pause}. */
   void open() {
+    openWithoutTheClientsSearches();
+    keep(this::searchThroughTheClient);
+  }
+
+  /** The same, for a time in which no node may be able to answer. */
+  void openWithoutTheClientsSearches() {
     open = true;
     keep(this::update);
-    keep(this::searchThroughTheClient);
     keep(() -> browse(Driver.anyOf(driver.nodes())));
   }
 
@@ -159,16 +159,7 @@ final class Shop implements AutoCloseable {
     }
   }
 
-  /** Random traffic alone takes too few cursors from one release to the other. */
-  void browseEveryNode() {
-    for (String node : driver.nodes()) {
-      for (int i = 0; i < 300; i++) {
-        browse(node);
-      }
-    }
-  }
-
-  private void keep(Callable<?> request) {
+  void keep(Callable<?> request) {
     running.add(
         threads.submit(
             () -> {
@@ -195,28 +186,12 @@ final class Shop implements AutoCloseable {
   /** The second page comes from any node, so that cursors pass between the releases. */
   private Answer browse(String node) {
     ObjectNode request = nextSearch();
-    boolean fromPrevious = onPreviousRelease.contains(node);
+
     Answer first = driver.search(node, request);
     if (first.next() == null) {
       return first;
     }
-    String other = Driver.anyOf(driver.nodes());
-    boolean crosses = fromPrevious != onPreviousRelease.contains(other);
-    Answer second = driver.search(other, request.put("after", first.next()));
-    if (crosses && !request.path("q").asString("").isBlank()) {
-      cursorsPassed.addAndGet(second.isOk() ? 1 : 0);
-      cursorsRefused.addAndGet(second.status() == 400 ? 1 : 0);
-    }
-    return second;
-  }
-
-  void assertCursorsWithWordsPassed() {
-    System.out.println(
-        "cursors across releases: " + cursorsPassed + " served, " + cursorsRefused + " refused");
-    assertThat(cursorsPassed)
-        .as("cursors with words that the other release served")
-        .hasValueGreaterThanOrEqualTo(20);
-    assertThat(cursorsRefused).as("those that it refused").hasValue(0);
+    return driver.search(Driver.anyOf(driver.nodes()), request.put("after", first.next()));
   }
 
   private ObjectNode nextSearch() {

@@ -1,13 +1,17 @@
 package tessera.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.acceptance.Testbed.PATIENCE;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
@@ -17,12 +21,15 @@ import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.soak.Audit;
 import tessera.bench.workload.Market;
 import tessera.bench.workload.Workload;
+import tessera.client.NodeClient;
 import tessera.client.Written;
 import tessera.index.schema.Schema;
 import tessera.store.config.Formats;
 import tessera.store.id.Token;
 import tessera.verify.check.Verdict;
+import tessera.verify.history.Answer;
 import tessera.verify.history.History;
+import tessera.verify.history.SentBatch;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -48,12 +55,28 @@ abstract class Upgrade {
           "{\"put\":{\"id\":\"gone\"},\"version\":4}",
           "{\"patch\":{\"id\":\"kettle\",\"stock\":9},\"version\":2}");
 
+  /** The second has a line for each of several partitions. */
+  private static final List<SentBatch> BY_WORDS =
+      List.of(
+          SentBatch.of(
+              "by-words",
+              "{\"delete_where\":{\"title\":{\"words\":\"birdbath\"}}}".getBytes(UTF_8)),
+          SentBatch.of(
+              "if-phrase",
+              IntStream.range(100, 110)
+                  .mapToObj(
+                      "{\"patch\":{\"id\":\"fixed-%d\",\"stock\":1},\"if\":{\"$not\":{\"title\":{\"phrase\":\"no such\"}}}}"
+                          ::formatted)
+                  .collect(Collectors.joining("\n"))
+                  .getBytes(UTF_8)));
+
   @TempDir(cleanup = ON_SUCCESS)
   Path directory;
 
   Release previous;
   @AutoClose MixedCluster cluster;
   @AutoClose Shop shop;
+  @AutoClose FixedSearches fixed;
   private Written versioned;
   private boolean previousHoldsEarlyPatches;
 
@@ -110,6 +133,67 @@ abstract class Upgrade {
     shop.driver
         .history()
         .add(new History.SchemaChange(config.required("schema_since").longValue(), schema));
+  }
+
+  /** From here on, the previous release may answer what any node or the client is sent. */
+  void beginToMix() {
+    fixed = new FixedSearches(cluster, shop);
+    noteThePreviousRelease(cluster.nodes, true);
+    noteThePreviousRelease(List.of(Shop.CLIENT), true);
+  }
+
+  /** Call it once every node runs this release. */
+  void endTheMix() {
+    noteThePreviousRelease(cluster.nodes, false);
+    noteThePreviousRelease(List.of(Shop.CLIENT), false);
+    fixed.assertOneReleaseGaveEachAnswer();
+  }
+
+  void noteThePreviousRelease(List<String> nodes, boolean mayAnswer) {
+    long now = shop.driver.nowNanos();
+    nodes.forEach(
+        node -> shop.driver.history().add(new History.ReleaseChange(node, now, mayAnswer)));
+  }
+
+  /** Only a standby can take over, and a node becomes one when another stops. */
+  void makeLeader(String node) throws Exception {
+    while (cluster.withRole("replica").contains(node)) {
+      String standby = cluster.withRole("standby").getFirst();
+      stop(standby);
+      Await.until(
+          node + " to be a standby", PATIENCE, () -> !cluster.withRole("replica").contains(node));
+      cluster.process(standby).start(MixedCluster.SMALL_JVM);
+      cluster.awaitHealth();
+    }
+    if (cluster.withRole("standby").contains(node)) {
+      try (var operator = new NodeClient(http(node))) {
+        JsonNode leaders = operator.handOver(node).json();
+        assertThat(leaders.path(leaders.has("builder") ? "builder" : "primary").asString(""))
+            .as(leaders::toString)
+            .isEqualTo(node);
+      }
+    }
+    cluster.awaitHealth();
+    Thread.sleep(Duration.ofSeconds(5));
+  }
+
+  /** They are sent under the same keys each time, so a refusal that was remembered would show. */
+  void assertWritesByWordsWait() throws Exception {
+    for (SentBatch batch : BY_WORDS) {
+      Eventually.holds(
+          () -> {
+            Answer answer = shop.driver.write(primary(), batch);
+            assertThat(answer.isOk()).isFalse();
+            assertThat(answer.code()).isEqualTo("unavailable");
+            assertThat(answer.json().path("detail").asString("")).contains("selects by words");
+          });
+    }
+  }
+
+  void assertWritesByWordsAreTaken() throws InterruptedException {
+    for (SentBatch batch : BY_WORDS) {
+      assertThat(shop.driver.commit(batch).isOk()).isTrue();
+    }
   }
 
   void replace(String node, Release release) throws Exception {

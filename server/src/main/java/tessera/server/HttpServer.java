@@ -20,6 +20,7 @@ import tessera.server.read.AskHandler;
 import tessera.server.read.ExportHandler;
 import tessera.server.read.HeavyWorkLimiter;
 import tessera.server.read.OwnPartitionClient;
+import tessera.server.read.PreviousRelease;
 import tessera.server.read.ReadLimits;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.SearchMemory;
@@ -37,6 +38,7 @@ public final class HttpServer implements AutoCloseable {
   final Routes routes;
   private final SearchHandler searches;
   private final ExportHandler exports;
+  private final PreviousRelease previous;
   private final AskHandler asks;
   private final HeavyWorkLimiter share;
   private final SearchMemory memory;
@@ -58,11 +60,13 @@ public final class HttpServer implements AutoCloseable {
     this.exports = new ExportHandler(service, searches, reads, share, memory);
     this.service = service;
     this.warmup = new Warmup(service);
+    this.previous = new PreviousRelease(service, listenerSettings.toOtherNodes());
     this.routes =
         new Routes(
             service,
             searches,
             exports,
+            previous,
             warmup,
             new Metrics(io, listenerSettings.certificateExpiry(), searches.log()::unmatched),
             listenerSettings.accessPolicy());
@@ -137,6 +141,7 @@ public final class HttpServer implements AutoCloseable {
     listener.disconnect();
     warmup.close();
     asks.close();
+    previous.close();
     searches.close();
     exports.close();
     listener.close();

@@ -19,11 +19,13 @@ import java.util.function.Consumer;
 import tessera.cluster.api.Service;
 import tessera.cluster.secrets.Access;
 import tessera.server.http.Application;
+import tessera.server.http.Arguments;
 import tessera.server.http.Endpoint;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.server.read.ExportHandler;
+import tessera.server.read.PreviousRelease;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.Warmup;
 
@@ -49,6 +51,7 @@ final class Routes implements Application {
       Service service,
       SearchHandler searches,
       ExportHandler exports,
+      PreviousRelease previous,
       Warmup warmup,
       Metrics metrics,
       AccessPolicy accessPolicy) {
@@ -57,23 +60,43 @@ final class Routes implements Application {
     this.front = new HttpServerHealth(service, warmup, searches);
     service.watch(front);
     var gets = searches.newGets();
+    Consumer<Exchange> get =
+        previous.orGet(
+            ListingIds.PATH,
+            exchange -> Map.of("id", ListingIds.toRead(exchange, Arguments.ofQuery(exchange))),
+            exchange -> gets.get(exchange, ListingIds::toRead));
     var writes = new WriteHandler(service);
     // The prefix stands for every path that goes on from it with an id.
     for (String path : List.of(ListingIds.PREFIX, ListingIds.PATH)) {
-      add(SEARCH, "GET", path, "get", queued(exchange -> gets.get(exchange, ListingIds::toRead)));
+      add(SEARCH, "GET", path, "get", queued(get));
       for (String method : List.of("PUT", "PATCH", "DELETE")) {
         String verb = method.toLowerCase(Locale.ROOT);
         add(WRITE, method, path, verb, MAX_LISTING_BYTES, single -> writes.single(single, verb));
       }
     }
-    add(SEARCH, "GET", "/v1/search", "search", queued(searches::search));
-    add(SEARCH, "POST", "/v1/search", "search", queued(searches::search));
-    add(SEARCH, "POST", "/v1/searches", "searches", queued(searches::searches));
+    add(
+        SEARCH,
+        "GET",
+        "/v1/search",
+        "search",
+        queued(previous.orPost("/v1/search", searches::search)));
+    add(
+        SEARCH,
+        "POST",
+        "/v1/search",
+        "search",
+        queued(previous.orPost("/v1/search", searches::search)));
+    add(
+        SEARCH,
+        "POST",
+        "/v1/searches",
+        "searches",
+        queued(previous.orPost("/v1/searches", searches::searches)));
     for (String path : List.of("/v1/search", "/v1/searches")) {
       add(PUBLIC, "OPTIONS", path, PREFLIGHT, exchange -> exchange.respond(MAY_SEND_A_KEY));
     }
-    add(SEARCH, "POST", "/v1/gets", "gets", queued(searches::gets));
-    add(EXPORT, "POST", "/v1/export", "export", exports::export);
+    add(SEARCH, "POST", "/v1/gets", "gets", queued(previous.orPost("/v1/gets", searches::gets)));
+    add(EXPORT, "POST", "/v1/export", "export", previous.orPost("/v1/export", exports::export));
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
     add(WRITE, "POST", "/v1/writes/settle", "settle", writes::settle);
     add(WRITE, "POST", "/v1/offsets", "offsets", new OffsetsHandler(service)::raise);
@@ -103,7 +126,12 @@ final class Routes implements Application {
 
     var configs = searches.newConfigs();
     var changes = new ConfigChangeHandler(service, configs);
-    add(SEARCH, "GET", "/v1/config", "config", configs::get);
+    add(
+        SEARCH,
+        "GET",
+        "/v1/config",
+        "config",
+        previous.orGet("/v1/config", _ -> Map.of(), configs::get));
     add(SEARCH, "GET", "/v1/config/synonyms", "synonyms", configs::synonyms);
     add(ADMIN, "PUT", "/v1/config/synonyms", "set_synonyms", changes::setSynonyms);
     add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);

@@ -2,15 +2,27 @@ package tessera.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.secrets.Secrets;
@@ -33,6 +45,7 @@ public final class SecretsReloader implements AutoCloseable {
   private final ServerCertificate certificate;
   private final ApiKeyPolicy keys;
   private final Https https;
+  private final SSLContext toOtherNodes;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("rotation").daemon().factory());
@@ -53,6 +66,7 @@ public final class SecretsReloader implements AutoCloseable {
     certificateVersion = certificate.version();
     ServerCertificate.Loaded loaded = certificate.load();
     https = new Https(loaded.context());
+    toOtherNodes = trusting(secrets.authority().certificate(), loaded.chain());
     expiry = loaded.expiry();
     var _ =
         thread.scheduleWithFixedDelay(
@@ -66,7 +80,28 @@ public final class SecretsReloader implements AutoCloseable {
   }
 
   public ListenerSettings listenerSettings(InetSocketAddress address) {
-    return new ListenerSettings(address, https, keys, () -> Optional.of(expiry));
+    return new ListenerSettings(
+        address, https, keys, () -> Optional.of(expiry), Optional.of(toOtherNodes));
+  }
+
+  /**
+   * Another node's certificate is the cluster's own, or from this one's issuer, or a public one.
+   */
+  private static SSLContext trusting(X509Certificate authority, List<X509Certificate> ownChain)
+      throws IOException {
+    List<X509Certificate> anchors = new ArrayList<>(ownChain);
+    anchors.add(authority);
+    try {
+      var usual = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      usual.init((KeyStore) null);
+      anchors.addAll(
+          List.of(((X509TrustManager) usual.getTrustManagers()[0]).getAcceptedIssuers()));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot read the JVM's trusted certificates", e);
+    }
+    SslContext client =
+        SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(anchors).build();
+    return ((JdkSslContext) client).context();
   }
 
   private void refreshKeys() throws IOException {

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -28,8 +29,16 @@ public sealed interface ServerCertificate {
 
   Loaded load() throws IOException;
 
-  /** A certificate that is ready to be shown, and when the first of its chain to expire does. */
-  record Loaded(SslContext context, Instant expiry) {}
+  /** A certificate that is ready to be shown, and its chain. */
+  record Loaded(SslContext context, List<X509Certificate> chain) {
+    /** When the first of its chain to expire does. */
+    Instant expiry() {
+      return chain.stream()
+          .map(link -> link.getNotAfter().toInstant())
+          .min(Comparator.naturalOrder())
+          .orElseThrow();
+    }
+  }
 
   /** One that the node makes itself each day, for the names and addresses that it goes by. */
   record Own(Authority authority, Set<String> hosts) implements ServerCertificate {
@@ -43,7 +52,7 @@ public sealed interface ServerCertificate {
       Certificates.Issued issued = Certificates.issue(authority, hosts);
       return new Loaded(
           build(SslContextBuilder.forServer(issued.key(), issued.certificate())),
-          issued.certificate().getNotAfter().toInstant());
+          List.of(issued.certificate()));
     }
   }
 
@@ -63,12 +72,7 @@ public sealed interface ServerCertificate {
                 SslContextBuilder.forServer(
                     new ByteArrayInputStream(pem.getBytes(ISO_8859_1)), contentOf(key)));
         CertificateCheck.rehearse(context);
-        return new Loaded(
-            context,
-            PemReader.readCertificateChain(pem).stream()
-                .map(link -> link.getNotAfter().toInstant())
-                .min(Comparator.naturalOrder())
-                .orElseThrow(CertificateException::new));
+        return new Loaded(context, PemReader.readCertificateChain(pem));
       } catch (IllegalArgumentException | SSLException | CertificateException e) {
         throw new IOException(
             "%s and %s are not a PEM certificate and its unencrypted key of type RSA, P-256 or P-384"

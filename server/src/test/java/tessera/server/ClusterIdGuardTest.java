@@ -32,7 +32,11 @@ class ClusterIdGuardTest extends ServerFixture {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     restart(
         new ListenerSettings(
-            anyPort, Encryption.NONE, new ApiKeyPolicy(List.of()), Optional::empty));
+            anyPort,
+            Encryption.NONE,
+            new ApiKeyPolicy(List.of()),
+            Optional::empty,
+            Optional.empty()));
     assertThat(call("GET /v1/status", "", "Tessera-Cluster: 78").status()).isEqualTo(421);
     assertThat(call("GET /v1/status", "", "Tessera-Cluster: 77").status()).isEqualTo(401);
   }

@@ -212,9 +212,9 @@ class CursorsTest extends ServerFixture {
     String own = "{\"deleted\":true,\"part\":[0,2]";
     stock(3_000, 0);
     // The header of a true cursor, then the place of a delete: its mark, its time and its id.
-    byte[] header = Arrays.copyOf(Base64.getUrlDecoder().decode(firstCursor(own + "}")), 34);
+    byte[] header = Arrays.copyOf(Base64.getUrlDecoder().decode(firstCursor(own + "}")), 35);
     ByteBuffer bytes =
-        ByteBuffer.allocate(48).put(header).put((byte) 'D').putLong(1).put((byte) 'a');
+        ByteBuffer.allocate(49).put(header).put((byte) 'D').putLong(1).put((byte) 'a');
     String after = ",\"after\":\"" + sealed(bytes.array()) + "\"}";
     assertThat(statusOfExport(own + after)).isEqualTo(200);
     assertThat(statusOfExport(own.replace("[0,", "[1,") + after)).isEqualTo(400);

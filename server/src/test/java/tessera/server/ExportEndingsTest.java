@@ -103,7 +103,8 @@ class ExportEndingsTest extends ServerFixture {
     ApiKey key = ApiKey.generate("feed", Access.EXPORT);
     var keys = new ApiKeyPolicy(List.of(key));
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    restart(new ListenerSettings(anyPort, Encryption.NONE, keys, Optional::empty));
+    restart(
+        new ListenerSettings(anyPort, Encryption.NONE, keys, Optional::empty, Optional.empty()));
     try (Wire wire = connect()) {
       wire.send(Wire.request("POST /v1/export", "", "Authorization: Bearer " + key.secret()));
       assertThat(wire.head().status()).isEqualTo(200);

@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +186,21 @@ class ReadsTest extends ServerFixture {
     assertInvalid(after(cursor, ",\"token\":\"" + FakeService.token(2).encode() + "\""), "token");
     assertInvalid(after(cursor, ",\"q\":\"teapot\""), "after");
     assertInvalid(call("POST /v1/export?after=" + cursor, ""), "after");
+  }
+
+  @Test
+  void theCursorOfAnotherReleaseIsRefusedAsSuch() throws IOException {
+    byte[] cursor = Base64.getUrlDecoder().decode(firstCursor());
+    // 0.5.0 has another second byte, and the next release will have another third.
+    for (int at : List.of(1, 2)) {
+      byte[] other = cursor.clone();
+      other[at]++;
+      var checksum = new CRC32C();
+      checksum.update(other, 0, other.length - Integer.BYTES);
+      ByteBuffer.wrap(other).putInt(other.length - Integer.BYTES, (int) checksum.getValue());
+      String text = Base64.getUrlEncoder().withoutPadding().encodeToString(other);
+      assertInvalid(after(text, ""), "cursor of another release");
+    }
   }
 
   @Test

@@ -1,10 +1,20 @@
 package tessera.cluster.api;
 
 import java.util.concurrent.CompletableFuture;
+import tessera.store.config.Formats;
 import tessera.store.id.Token;
 
-/** What a gatherer wants of one partition. Any node of it may answer, at exactly that snapshot. */
-public record Ask(Kind kind, int partition, Token snapshot, byte[] body) {
+/**
+ * What a gatherer wants of one partition. Any node of it may answer, at exactly that snapshot, if
+ * it runs the gatherer's release.
+ *
+ * @param wire the newest that the gatherer reads, which names its release
+ */
+public record Ask(Kind kind, int partition, Token snapshot, byte[] body, int wire) {
+  public Ask(Kind kind, int partition, Token snapshot, byte[] body) {
+    this(kind, partition, snapshot, body, Formats.WIRE);
+  }
+
   /** Their order is part of the wire format. */
   public enum Kind {
     /** Asks for the node's newest seq, once that has passed the snapshot or after a short time. */

@@ -37,6 +37,11 @@ public interface Partitions {
     return Load.NONE;
   }
 
+  /** As last heard. There are some only during an upgrade. */
+  default PreviousNodes previousNodes() {
+    return PreviousNodes.NONE;
+  }
+
   /** How many asks this node has sent again because their node was slow or overloaded. */
   long secondAsks();
 

@@ -157,6 +157,11 @@ public final class LocalNode {
     return settings.reads();
   }
 
+  /** The newest wire format that it reads, which names its release. Any thread. */
+  public int wire() {
+    return reads().newest().wire();
+  }
+
   /** Whether this node reads these formats. If not, it is about to stand aside. */
   public boolean canRead(Formats formats) {
     Optional<String> objection = reads().objectionTo(formats);

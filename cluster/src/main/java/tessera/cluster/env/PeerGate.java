@@ -39,7 +39,7 @@ public final class PeerGate {
     if (envelope.wire() == null || envelope.wire() < Formats.PREVIOUS.wire()) {
       return refuse(envelope, TOO_OLD);
     }
-    boolean isOfAnEarlierRelease = envelope.wire() < self.reads().newest().wire();
+    boolean isOfAnEarlierRelease = envelope.wire() < self.wire();
     return !(isOfAnEarlierRelease && hasOlderFormats()) || refuse(envelope, NOT_RISEN);
   }
 

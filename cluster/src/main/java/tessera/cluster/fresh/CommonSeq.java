@@ -20,6 +20,7 @@ public final class CommonSeq implements ReadPoint {
   private final Freshness ofCluster;
   private volatile long seq = -1;
   private volatile List<Integer> silent = List.of();
+  private volatile Optional<String> impasse = Optional.empty();
 
   public CommonSeq(LocalNode self, Freshness ofGroup) {
     this.self = self;
@@ -34,7 +35,9 @@ public final class CommonSeq implements ReadPoint {
 
   @Override
   public boolean isServing() {
-    return ofGroup.isServing() && (!self.group().isPartitioned() || ofCluster.isServing());
+    return ofGroup.isServing()
+        && (!self.group().isPartitioned() || ofCluster.isServing())
+        && impasse.isEmpty();
   }
 
   @Override
@@ -43,7 +46,7 @@ public final class CommonSeq implements ReadPoint {
     // The primary's group may have no leader for just that reason.
     boolean mayBeTheCause = ofGroup.isServing() || self.group().ordersWrites();
     if (now.isEmpty() || !mayBeTheCause || ofCluster.isServing()) {
-      return Optional.empty();
+      return impasse;
     }
     return Optional.of(
         now.stream()
@@ -54,6 +57,11 @@ public final class CommonSeq implements ReadPoint {
   /** Hears which partitions have no node that serves. */
   public void setSilent(List<Integer> partitions) {
     silent = partitions;
+  }
+
+  /** Hears why no release can answer, if none can. */
+  public void setImpasse(Optional<String> why) {
+    impasse = why;
   }
 
   /** See {@link Freshness#lagNanos}. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
 import tessera.cluster.api.Partitions;
+import tessera.cluster.api.PreviousNodes;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Addressee;
 import tessera.cluster.env.AddresseeCheck;
@@ -78,6 +79,7 @@ public final class Gatherer implements Partitions {
       watchers.update();
       row.tick();
       common.setSilent(row.silentPartitions());
+      common.setImpasse(row.impasse());
       common.update();
     }
   }
@@ -103,7 +105,7 @@ public final class Gatherer implements Partitions {
     List<Ask> asks = new ArrayList<>(bodies.length);
     for (int partition = 0; partition < bodies.length; partition++) {
       if (bodies[partition] != null) {
-        asks.add(new Ask(kind, partition, snapshot, bodies[partition]));
+        asks.add(new Ask(kind, partition, snapshot, bodies[partition], self.wire()));
       }
     }
     var wave = new Wave(waves, bodies.length, asks, isNamedByClient);
@@ -130,6 +132,11 @@ public final class Gatherer implements Partitions {
   @Override
   public Load rowLoad() {
     return row.load();
+  }
+
+  @Override
+  public PreviousNodes previousNodes() {
+    return row.previousNodes();
   }
 
   @Override
@@ -161,6 +168,10 @@ public final class Gatherer implements Partitions {
       if (ask.snapshot().clusterId() != self.store().identity().clusterId()
           || ask.partition() != self.group().partition()) {
         return refuse("does not hold that partition");
+      }
+      // An earlier release must take this node for down, since it cannot pass its reads on.
+      if (ask.kind() == Ask.Kind.WATCH ? ask.wire() < self.wire() : ask.wire() != self.wire()) {
+        return refuse("runs another release");
       }
       if (ask.kind() == Ask.Kind.WATCH) {
         var reply = new CompletableFuture<byte[]>();

@@ -62,7 +62,14 @@ final class Peer {
 
   /** A cold node is warmed by its own searches, so it is always ready for those. */
   Progress progress() {
-    return isSelf ? new Progress(self.store().snapshots().readableSeq(), true, load) : progress;
+    return isSelf
+        ? new Progress(self.store().snapshots().readableSeq(), true, load, self.wire())
+        : progress;
+  }
+
+  /** As it last said. Such a node tells its seq, and refuses every other ask. */
+  boolean runsPreviousRelease() {
+    return progress().wire() < self.wire();
   }
 
   /** Any thread. Whether it is being watched, and has lately said that it serves. */
@@ -121,7 +128,8 @@ final class Peer {
     }
     watchedAt = self.now();
     var known = new Token(self.store().identity().clusterId(), Epoch.NONE, progress.seq());
-    var watch = ask(new Ask(Ask.Kind.WATCH, member.group().partition(), known, new byte[0]));
+    var watch =
+        ask(new Ask(Ask.Kind.WATCH, member.group().partition(), known, new byte[0], self.wire()));
     long id = self.nextId();
     watches.add(new Watch(id, watch));
     var _ =

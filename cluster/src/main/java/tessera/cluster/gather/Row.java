@@ -1,5 +1,10 @@
 package tessera.cluster.gather;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toUnmodifiableList;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,16 +14,22 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
+import tessera.cluster.api.PreviousNodes;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Member;
 import tessera.store.id.GroupId;
 
 /**
  * Chooses the node of each partition that this one asks, and keeps a spare in view. On the loop.
+ *
+ * <p>One release answers the whole of a read. Until every partition has a node of this one, reads
+ * go to the previous one's nodes, and the chosen nodes, of either, only give the common seq.
  */
 final class Row {
   /** A node that trails this one by more gives way to one that does not. */
@@ -43,6 +54,7 @@ final class Row {
   private List<Member> ownGroup = List.of();
   private volatile List<Column> columns = List.of();
   private volatile Load load = Load.NONE;
+  private volatile PreviousNodes previousNodes = PreviousNodes.NONE;
 
   /**
    * @param onReached told of a seq that this node and all the chosen ones have
@@ -68,6 +80,54 @@ final class Row {
     return load;
   }
 
+  /** Any thread. */
+  PreviousNodes previousNodes() {
+    return previousNodes;
+  }
+
+  /** Why neither release can answer, though every partition has a node that serves. */
+  Optional<String> impasse() {
+    if (!silentPartitions().isEmpty()) {
+      return Optional.empty();
+    }
+    return firstLacking(/* previous= */ false)
+        .flatMap(
+            old ->
+                firstLacking(/* previous= */ true)
+                    .map(
+                        upgraded ->
+                            "partition %d has no node of this release, and partition %d none of the previous one; upgrade a node of the first"
+                                .formatted(old, upgraded)));
+  }
+
+  /** The first partition in which no node of the previous release, or else of this one, is up. */
+  private Optional<Integer> firstLacking(boolean previous) {
+    return columns.stream()
+        .filter(
+            column -> column.upNodes().noneMatch(peer -> peer.runsPreviousRelease() == previous))
+        .map(column -> column.group.partition())
+        .findFirst();
+  }
+
+  private PreviousNodes findPreviousNodes(boolean isWhole) {
+    Map<Boolean, List<String>> byFitness =
+        columns.stream()
+            .flatMap(Column::upNodes)
+            .filter(Peer::runsPreviousRelease)
+            .collect(
+                partitioningBy(
+                    peer -> peer.progress().isReady() && !peer.isFar(),
+                    mapping(peer -> peer.member().http(), toUnmodifiableList())));
+    return new PreviousNodes(
+        requireNonNull(byFitness.get(true)),
+        requireNonNull(byFitness.get(false)),
+        !isWhole && firstLacking(/* previous= */ true).isEmpty());
+  }
+
+  private boolean mayBeMixed() {
+    return self.store().config().filter(own -> own.formats().wire() < self.wire()).isPresent();
+  }
+
   void tick() {
     if (columns.isEmpty()) {
       columns = self.group().partitionGroups().stream().map(Column::new).toList();
@@ -79,7 +139,10 @@ final class Row {
     List<Member> before = ownGroup;
     ownGroup = membersOf(self.group());
     boolean hasMoved = !ownGroup.equals(before);
-    columns.forEach(column -> column.tick(hasMoved));
+    columns.forEach(column -> column.review(hasMoved));
+    boolean isWhole = firstLacking(/* previous= */ false).isEmpty();
+    columns.forEach(column -> column.rank(isWhole));
+    previousNodes = mayBeMixed() ? findPreviousNodes(isWhole) : PreviousNodes.NONE;
     load = columns.stream().map(Column::load).reduce(Load.NONE, Load::max);
     fadeLatencies();
     update();
@@ -157,7 +220,11 @@ final class Row {
       return ranked.isEmpty() ? Load.NONE : ranked.getFirst().load();
     }
 
-    void tick(boolean hasMoved) {
+    Stream<Peer> upNodes() {
+      return preferred.stream().filter(Peer::isUp);
+    }
+
+    void review(boolean hasMoved) {
       List<Member> listed = membersOf(group);
       // Reads need no coordinator, so a node whose session has ended is kept while it answers.
       for (Peer peer : preferred) {
@@ -170,11 +237,21 @@ final class Row {
         regroup();
       }
       preferred.forEach(Peer::tick);
-      ranked = preferred.stream().sorted(bestFirst).toList();
+    }
+
+    /** {@code isWhole} says that every partition has a node of this release. */
+    void rank(boolean isWhole) {
+      ranked =
+          preferred.stream()
+              .filter(peer -> !(isWhole && peer.runsPreviousRelease()))
+              .sorted(bestFirst)
+              .toList();
       choice = choose();
       watchChosen();
+      // Any node may change its release, and any of the previous one may have a read of this one.
+      int wanted = mayBeMixed() ? preferred.size() : WATCHED_IF_WELL;
       int well = 0;
-      for (int i = 0; i < preferred.size() && well < WATCHED_IF_WELL; i++) {
+      for (int i = 0; i < preferred.size() && well < wanted; i++) {
         preferred.get(i).watch(/* closely= */ false);
         well += isWell(preferred.get(i)) ? 1 : 0;
       }

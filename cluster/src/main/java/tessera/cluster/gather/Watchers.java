@@ -51,7 +51,8 @@ final class Watchers {
       watch.reply.completeExceptionally(
           Refusal.Code.LAGGING.because("node " + self.name() + " is not serving"));
     } else if (seq != watch.knownSeq || self.passed(LONGEST_WAIT, watch.since)) {
-      watch.reply.complete(new Progress(seq, isReady.getAsBoolean(), load.get()).encode());
+      watch.reply.complete(
+          new Progress(seq, isReady.getAsBoolean(), load.get(), self.wire()).encode());
     }
     return watch.reply.isDone();
   }

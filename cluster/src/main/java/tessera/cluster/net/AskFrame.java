@@ -9,6 +9,7 @@ import java.util.List;
 import tessera.cluster.api.Ask;
 import tessera.cluster.env.Addressee;
 import tessera.index.Refusal;
+import tessera.store.config.Formats;
 import tessera.store.id.Token;
 
 /**
@@ -16,12 +17,15 @@ import tessera.store.id.Token;
  * big-endian. The asking end chooses the ids.
  *
  * <pre>
- *   ASK      kind:i8 partition:i32 cluster:i64 epoch:i64 seq:i64 body
+ *   ASK      kind:i8 wire:i16 partition:i16 cluster:i64 epoch:i64 seq:i64 body
  *   REPLY    the reply
  *   REFUSAL  code:i8, and the detail in UTF-8
  *   CANCEL   nothing
  *   BEAT     nothing; but the asking end's first has a frame with its {@link Addressee}
  * </pre>
+ *
+ * <p>0.5.0 takes the wire for part of the partition, and so refuses the asks of any other release.
+ * Its own have 0 there. It must answer a watch, so that has 0 too, and the wire as its body.
  */
 record AskFrame(Type type, long id, byte[] payload) {
   enum Type {
@@ -47,9 +51,14 @@ record AskFrame(Type type, long id, byte[] payload) {
   }
 
   static AskFrame of(long id, Ask ask) {
-    ByteBuffer out = ByteBuffer.allocate(ASK_HEAD_BYTES + ask.body().length);
-    ask.snapshot().writeTo(out.put((byte) KINDS.indexOf(ask.kind())).putInt(ask.partition()));
-    return new AskFrame(Type.ASK, id, out.put(ask.body()).array());
+    boolean isWatch = ask.kind() == Ask.Kind.WATCH;
+    byte[] body = isWatch ? new byte[] {(byte) ask.wire()} : ask.body();
+    ByteBuffer out = ByteBuffer.allocate(ASK_HEAD_BYTES + body.length);
+    out.put((byte) KINDS.indexOf(ask.kind()))
+        .putShort((short) (isWatch ? 0 : ask.wire()))
+        .putShort((short) ask.partition());
+    ask.snapshot().writeTo(out);
+    return new AskFrame(Type.ASK, id, out.put(body).array());
   }
 
   static AskFrame of(long id, Refusal refusal) {
@@ -65,11 +74,12 @@ record AskFrame(Type type, long id, byte[] payload) {
 
   Ask toAsk() {
     ByteBuffer in = ByteBuffer.wrap(payload);
+    Ask.Kind kind = KINDS.get(in.get());
+    int stated = in.getShort();
+    byte[] body = Arrays.copyOfRange(payload, ASK_HEAD_BYTES, payload.length);
+    int wire = kind == Ask.Kind.WATCH && body.length > 0 ? body[0] : stated;
     return new Ask(
-        KINDS.get(in.get()),
-        in.getInt(),
-        Token.readFrom(in),
-        Arrays.copyOfRange(payload, ASK_HEAD_BYTES, payload.length));
+        kind, in.getShort(), Token.readFrom(in), body, wire == 0 ? Formats.PREVIOUS.wire() : wire);
   }
 
   Addressee toAddressee() {

@@ -479,6 +479,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     goOnAfter(sent, keepAlive);
   }
 
+  boolean isMetered() {
+    return application.isMetered();
+  }
+
   ResponseStream stream(Exchange exchange, String contentType, Runnable onChange) {
     exchange.releaseBody();
     state = new Streaming(onChange);

@@ -71,6 +71,11 @@ public final class Exchange implements Requester {
     return endpoint.route();
   }
 
+  /** Whether it is the node's own rehearsal, and no client's. */
+  public boolean isRehearsal() {
+    return !connection.isMetered();
+  }
+
   public RequestTarget target() {
     return target;
   }

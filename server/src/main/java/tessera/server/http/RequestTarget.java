@@ -42,7 +42,7 @@ public record RequestTarget(@Nullable String host, String path, String query) {
   }
 
   /** The query's parameters, decoded. Each may be given once. */
-  Map<String, String> parameters() {
+  public Map<String, String> parameters() {
     if (query.isEmpty()) {
       return Map.of();
     }

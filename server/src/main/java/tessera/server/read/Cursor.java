@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.zip.CRC32C;
 import tessera.index.Refusal;
+import tessera.store.config.Formats;
 import tessera.store.id.Token;
 
 /**
@@ -14,7 +16,8 @@ import tessera.store.id.Token;
  *
  * <pre>
  *   1 byte    magic, 'C'
- *   1 byte    version, 2
+ *   1 byte    1, for which 0.4.0 and 0.5.0 refuse it as another release's
+ *   1 byte    the release's wire format
  *   24 bytes  the snapshot's token: cluster id, epoch and seq, big-endian
  *   8 bytes   the meaning of its request; see {@link Cursors}
  *   n bytes   the search's place
@@ -23,30 +26,37 @@ import tessera.store.id.Token;
  */
 record Cursor(Token snapshot, long meaning, byte[] place) {
   private static final byte MAGIC = 'C';
-  private static final byte WITHOUT_MEANING = 1;
-  private static final byte WITH_MEANING = 2;
-  private static final int FIXED_BYTES = 2 + Token.FIELD_BYTES + Long.BYTES + Integer.BYTES;
+  private static final byte[] HEAD = {MAGIC, 1, Formats.WIRE};
+  private static final int FIXED_BYTES =
+      HEAD.length + Token.FIELD_BYTES + Long.BYTES + Integer.BYTES;
 
   /** Reads what {@link #encode} gave, or throws {@code invalid_request}. */
   static Cursor parse(String text) {
-    ByteBuffer in;
+    byte[] bytes;
     try {
-      in = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));
+      bytes = Base64.getUrlDecoder().decode(text);
     } catch (IllegalArgumentException e) {
       throw damaged();
     }
-    if (in.remaining() < FIXED_BYTES || in.get() != MAGIC) {
+    // Every release's cursors begin with the magic and end with the checksum.
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    int end = bytes.length - Integer.BYTES;
+    if (end < HEAD.length || bytes[0] != MAGIC || in.getInt(end) != checksumOf(bytes, end)) {
       throw damaged();
     }
-    if (in.get() == WITHOUT_MEANING) {
-      throw ofEarlierRelease();
+    if (!Arrays.equals(bytes, 0, HEAD.length, HEAD, 0, HEAD.length)) {
+      throw ofAnotherRelease();
     }
+    if (bytes.length < FIXED_BYTES) {
+      throw damaged();
+    }
+    in.position(HEAD.length);
     Token token = Token.readFrom(in);
     long meaning = in.getLong();
     byte[] place = new byte[in.remaining() - Integer.BYTES];
     in.get(place);
     var cursor = new Cursor(token, meaning, place);
-    // This checks the version and the checksum, and the spare bits of the last character with it.
+    // This checks the spare bits of the last character.
     if (!cursor.encode().equals(text)) {
       throw damaged();
     }
@@ -59,19 +69,23 @@ record Cursor(Token snapshot, long meaning, byte[] place) {
 
   byte[] encodeAsAscii() {
     ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + place.length);
-    out.put(MAGIC).put(WITH_MEANING);
+    out.put(HEAD);
     snapshot.writeTo(out);
     out.putLong(meaning);
     out.put(place);
-    var checksum = new CRC32C();
-    checksum.update(out.array(), 0, out.position());
-    out.putInt((int) checksum.getValue());
+    out.putInt(checksumOf(out.array(), out.position()));
     return Base64.getUrlEncoder().withoutPadding().encode(out.array());
   }
 
-  private static Refusal ofEarlierRelease() {
+  private static int checksumOf(byte[] bytes, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+
+  private static Refusal ofAnotherRelease() {
     return INVALID_REQUEST.because(
-        "after: is the cursor of an earlier release, which may find other listings for this q;"
+        "after: is the cursor of another release, which may find other listings or order them otherwise;"
             + " start again from the first page");
   }
 

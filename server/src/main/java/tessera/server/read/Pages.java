@@ -50,9 +50,7 @@ final class Pages implements ReadWork, GatheredWork {
         // Such searches are heavy until then, also on a node that only gathers them.
         view.synonyms().getReady();
       }
-      var cursors =
-          new Cursors(
-              read.token(), () -> request.meaningIn(view), !request.query.words().isEmpty());
+      var cursors = new Cursors(read.token(), () -> request.meaningIn(view));
       Cursor cursor = search.cursor();
       SearchAfter after =
           cursor == null

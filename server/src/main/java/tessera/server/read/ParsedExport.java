@@ -54,7 +54,7 @@ record ParsedExport(
     ExportRequest request = ExportRequest.parse(members, schema);
     MisfitFinder finder = extras.misfits == null ? null : finderOf(extras.misfits, schema);
     long meaning = request.meaningIn(read.index(), Objects.toString(extras.misfits, ""));
-    var cursors = new Cursors(read.token(), () -> meaning, !request.query.words().isEmpty());
+    var cursors = new Cursors(read.token(), () -> meaning);
     return new ParsedExport(members, extras, request, finder, cursors);
   }
 

@@ -96,7 +96,7 @@ public final class ClusterSimulation {
     world.runFor(Duration.ofSeconds(dice.between(8, 25)));
     storm.stop();
     if (rollout != null) {
-      raiseFormats(rollout, clients, storm);
+      rollout.finishUnder(clients, storm, recovery);
     }
     if (cluster.machines().size() >= 3 && dice.chance(0.12) && recovery.happensByItself()) {
       outage.strike();
@@ -159,18 +159,6 @@ public final class ClusterSimulation {
     new ForcedRecovery(cluster, passed).force(clients);
     if (onCopies && cluster.coordinator().current().record().clusterId() == oldId) {
       throw cluster.stuck("copies have passed a group that they cannot fence");
-    }
-  }
-
-  /** The storm starts again just as the formats rise. */
-  private void raiseFormats(Rollout rollout, Clients clients, Storm storm) {
-    clients.expectTrouble(Cluster.PATIENCE);
-    rollout.finish();
-    if (recovery.happensByItself()) {
-      rollout.awaitTheNewestFormats();
-      storm.resume();
-      world.runFor(Duration.ofSeconds(dice.between(8, 25)));
-      storm.stop();
     }
   }
 

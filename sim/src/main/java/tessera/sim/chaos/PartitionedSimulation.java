@@ -72,6 +72,7 @@ public final class PartitionedSimulation {
       world.coverage().count("clusters that placed their nodes");
       cluster.machines().forEach(Machine::leavePlacementToTheCluster);
     }
+    Rollout rollout = dice.chance(0.1) ? new Rollout(cluster, dice.fork()) : null;
     ClusterSimulation.startUnevenly(cluster, dice);
     RecordLoss recordLoss = new RecordLoss(cluster, dice.fork());
     Clients clients = new Clients(cluster);
@@ -80,6 +81,9 @@ public final class PartitionedSimulation {
     storm.start();
     world.runFor(Duration.ofSeconds(dice.between(8, 25)));
     storm.stop();
+    if (rollout != null) {
+      rollout.finishUnder(clients, storm, recovery);
+    }
     if (dice.chance(0.35) && recovery.happensByItself()) {
       clients.expectTrouble(Cluster.PATIENCE.multipliedBy(2));
       if (dice.chance(0.4)) {

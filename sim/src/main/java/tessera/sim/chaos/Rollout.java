@@ -3,6 +3,7 @@ package tessera.sim.chaos;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.time.Duration;
+import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.Dice;
@@ -50,8 +51,20 @@ final class Rollout {
             });
   }
 
+  /** The storm starts again just as the formats rise. */
+  void finishUnder(Clients clients, Storm storm, Recovery recovery) {
+    clients.expectTrouble(Cluster.PATIENCE);
+    finish();
+    if (recovery.happensByItself()) {
+      awaitTheNewestFormats();
+      storm.resume();
+      cluster.world().runFor(Duration.ofSeconds(dice.between(8, 25)));
+      storm.stop();
+    }
+  }
+
   /** Restarts every machine on this release, with a short time between one and the next. */
-  void finish() {
+  private void finish() {
     mixed = false;
     cluster.machines().forEach(this::requireOnlyOldSegments);
     for (Machine machine : cluster.machines()) {
@@ -62,7 +75,7 @@ final class Rollout {
   }
 
   /** Returns as soon as the first node has committed the change, which the others have yet to. */
-  void awaitTheNewestFormats() {
+  private void awaitTheNewestFormats() {
     if (!cluster.world().runUntil(this::haveRisen, UNTIL_THE_FORMATS_RISE)) {
       throw cluster.stuck("every node reads the newest formats, and they have not risen");
     }

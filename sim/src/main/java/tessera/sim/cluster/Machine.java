@@ -371,7 +371,9 @@ public final class Machine {
       served
           .partitions()
           .orElseThrow()
-          .answerWith(new PartitionServer(this, served, environment.loop()));
+          .answerWith(
+              new PartitionServer(
+                  this, served, environment.loop(), settings.reads().newest().wire()));
       hasStore = true;
       cluster.network().listen(name(), environment.loop(), started);
     } catch (DiskFullException full) {

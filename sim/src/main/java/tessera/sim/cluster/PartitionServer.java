@@ -14,12 +14,17 @@ import tessera.index.search.Searcher;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.segment.IndexView;
 import tessera.sim.probe.Reader;
+import tessera.sim.world.Violation;
 import tessera.store.env.Loop;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 
-/** Answers gatherers' asks for one process, as its server would. */
-record PartitionServer(Machine machine, Service service, Loop process) implements Ask.Answerer {
+/**
+ * Answers gatherers' asks for one process, as its server would. It runs the release of that wire
+ * format.
+ */
+record PartitionServer(Machine machine, Service service, Loop process, int wire)
+    implements Ask.Answerer {
   /** So few that an export asks many times, and its asks meet faults. */
   private static final int LISTINGS_PER_SHARE = 2;
 
@@ -42,6 +47,9 @@ record PartitionServer(Machine machine, Service service, Loop process) implement
 
   private void answer(Ask ask, Snapshot snapshot, CompletableFuture<byte[]> reply) {
     try (snapshot) {
+      if (ask.wire() != wire) {
+        throw new Violation(machine + " answers a gatherer of another release");
+      }
       if (snapshot.isRevoked()) {
         throw Refusal.Code.LAGGING.because("the pin was revoked");
       }

@@ -27,12 +27,9 @@ import tessera.cluster.env.RoundMessage.Progress;
 import tessera.cluster.env.RoundMessage.Propose;
 import tessera.cluster.env.RoundMessage.Voted;
 import tessera.index.Refusal.Code;
-import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
-import tessera.store.config.ConfigChange;
-import tessera.store.config.Formats;
 import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
@@ -57,28 +54,6 @@ class RoundRunnerTest extends PartitionScenario {
 
     assertThat(cluster.await(second)).as("the second try's answer").isEqualTo(cluster.await(first));
     assertStock(4, 4);
-  }
-
-  @Test
-  void eachQueuedBatchIsMatchedByTheFormatsOfItsOwnSeq() {
-    startOnThePreviousFormats(Layout.of(3).withPartitions(2));
-    String oil = "{'put':{'id':'%s','stock':0,'title':'Huile d’olive vierge'}}";
-    save(oil.formatted(A), oil.formatted(B));
-    String phrase = "{'title':{'phrase':'olive vierge'}}";
-    String byFilter = "{'patch_where':" + phrase + ",'add':{'stock':1}}";
-    var votes = holdARoundOpen();
-    var before =
-        queued(write("{'patch':{'id':'%s','stock':10},'if':{'$not':%s}}".formatted(A, phrase)));
-    var raise = new ConfigChange.RaiseFormats(Formats.Range.THIS_RELEASE.newest());
-    var rise = queued(p.call(service -> service.reconfigure(raise)));
-    var after = queued(write("{'patch':{'id':'%s','stock':20},'if':%s}".formatted(B, phrase)));
-    var last = queued(write(byFilter));
-    votes.lift();
-
-    long first = seqOf(before);
-    assertThat(List.of(seqOf(rise), seqOf(after), seqOf(last)))
-        .containsExactly(first + 1, first + 2, first + 3);
-    assertStock(11, 21);
   }
 
   @Test

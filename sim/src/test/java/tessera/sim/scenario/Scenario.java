@@ -125,7 +125,11 @@ abstract class Scenario implements AutoCloseable {
 
   /** Its nodes read no newer log than this, so that never rises. */
   void startOn(Formats formats, int nodes) {
-    cluster = new Cluster(world, Layout.of(nodes));
+    startOn(formats, Layout.of(nodes));
+  }
+
+  void startOn(Formats formats, Layout layout) {
+    cluster = new Cluster(world, layout);
     cluster.coordinator().initialiseWith(formats);
     // The wire's is the previous release's, or no node would heed another.
     var newest =

@@ -12,7 +12,6 @@ import tessera.verify.history.ExportTrace;
 import tessera.verify.history.Read;
 import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
-import tessera.verify.oracle.Oracle.Guessing;
 import tessera.verify.oracle.Page;
 import tessera.verify.oracle.Place;
 import tools.jackson.databind.JsonNode;
@@ -63,10 +62,10 @@ final class Contents {
 
   /** Skips a read past a gap in the seqs, which has been reported as such. */
   void compare(Read read) {
-    if (releases.refusedCursorOfTheOther(read)) {
-      checkRefusedCursor(read);
-    }
-    if (!read.answer().isServed() || read.answer().body() == null || !isKnown(read)) {
+    if (!read.answer().isServed()
+        || read.answer().body() == null
+        || !isKnown(read)
+        || releases.mayMatchOtherwise(read)) {
       return;
     }
     switch (read) {
@@ -112,37 +111,15 @@ final class Contents {
     }
   }
 
-  /** A release must refuse the other's cursor unless the page is right by the rules of both. */
   private void compareSearch(Read search) {
     searches.increment();
-    Optional<String> fault = difference(search, Guessing.ALWAYS);
-    if (releases.hasCursorOfTheOther(search)
-        ? fault.isEmpty()
-        : fault.isPresent() && releases.wentToPrevious(search)) {
-      fault = difference(search, Guessing.AS_LAST_RESORT).map(how -> "as in 0.3.0, " + how);
-    }
-    fault.ifPresent(how -> wrong(search, how));
+    page(search).differenceFrom(search.answer().json()).ifPresent(how -> wrong(search, how));
   }
 
-  private void checkRefusedCursor(Read search) {
+  private Page page(Read search) {
     JsonNode request = Json.parse(search.request());
-    Read origin = handles.origin(search, request).read();
-    if (isKnown(origin)
-        && !oracle.mayMatchOtherwiseInPreviousRelease(origin.answer().seq(), request)) {
-      findings.add(
-          Promise.WELL_FORMED, search, "is the same in both releases, but got " + search.answer());
-    }
-  }
-
-  private Optional<String> difference(Read search, Guessing guessing) {
-    return page(search, guessing).differenceFrom(search.answer().json());
-  }
-
-  private Page page(Read search, Guessing guessing) {
-    JsonNode request = Json.parse(search.request());
-    Place after =
-        request.has("after") ? page(handles.origin(search, request).read(), guessing).next() : null;
-    return oracle.search(search.answer().seq(), request, after, guessing);
+    Place after = request.has("after") ? page(handles.origin(search, request).read()).next() : null;
+    return oracle.search(search.answer().seq(), request, after);
   }
 
   private void compareExport(Read.Export export) {

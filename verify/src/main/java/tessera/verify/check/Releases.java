@@ -3,24 +3,35 @@ package tessera.verify.check;
 import tessera.verify.history.History;
 import tessera.verify.history.Read;
 import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
 
-/** Which searches went to the previous release, and which took a cursor from one to the other. */
+/** Which reads the previous release may have answered. The oracle has only this one's matching. */
 record Releases(History history, Handles handles) {
-  boolean wentToPrevious(Read read) {
-    return history.ranPreviousRelease(read.call().node(), read.call().sentNanos());
+  /** Whether it has words, and the previous release may have answered it. */
+  boolean mayMatchOtherwise(Read read) {
+    if (!(read instanceof Read.Search || read instanceof Read.Export) || !mayBeOfPrevious(read)) {
+      return false;
+    }
+    JsonNode request = Json.parse(read.request());
+    return !request.path("q").asString("").isBlank()
+        || request.findValue("words") != null
+        || request.findValue("phrase") != null;
   }
 
-  boolean hasCursorOfTheOther(Read read) {
-    var request = Json.parse(read.request());
-    return read instanceof Read.Search
-        && request.has("after")
-        && wentToPrevious(read) != wentToPrevious(handles.origin(read, request).read());
-  }
-
-  /** Whether such a refusal is right depends on the listings, so {@link Contents} judges it. */
   boolean refusedCursorOfTheOther(Read read) {
-    return read.answer().code().equals("invalid_request")
-        && read.answer().json().path("detail").asString("").startsWith("after: is the cursor of an")
-        && hasCursorOfTheOther(read);
+    if (!read.answer()
+        .json()
+        .path("detail")
+        .asString("")
+        .matches("after: is the cursor of an.* release.*")) {
+      return false;
+    }
+    JsonNode request = Json.parse(read.request());
+    return request.has("after")
+        && (mayBeOfPrevious(read) || mayBeOfPrevious(handles.origin(read, request).read()));
+  }
+
+  private boolean mayBeOfPrevious(Read read) {
+    return history.ranPreviousRelease(read.call().node(), read.call().sentNanos());
   }
 }

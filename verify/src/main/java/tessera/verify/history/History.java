@@ -41,7 +41,7 @@ public final class History {
   public record LagChange(long seq) {}
 
   /**
-   * The cluster began with the formats of an earlier release, and so matched as 0.4.0 does.
+   * The cluster began with the formats of an earlier release.
    *
    * @param risenBySeq a seq by which they were seen to have risen, or the greatest long. The rise
    *     took the only seq up to there that nothing else has.
@@ -54,7 +54,10 @@ public final class History {
   /** A time throughout which this lag limit was in force, in place of that of the rules. */
   public record LagLimit(long fromNanos, long toNanos, Duration maxLag) {}
 
-  /** From this moment on, 0.3.0 may answer what is sent to the node, or may no longer. */
+  /**
+   * From this moment on, the previous release may answer what is sent to the node, or may no
+   * longer.
+   */
   public record ReleaseChange(String node, long nanos, boolean toPrevious) {}
 
   private final Queue<ReleaseChange> releaseChanges = new ConcurrentLinkedQueue<>();

@@ -7,6 +7,7 @@ import static tessera.verify.check.Script.batch;
 import static tessera.verify.check.Script.served;
 
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.verify.history.Answer;
@@ -15,7 +16,7 @@ import tessera.verify.history.History;
 /** Only this release finds c for "foxlamp". Both find all three for "red". */
 class MixedReleasesTest {
   private static final Answer REFUSED =
-      answer(400, "{'code':'invalid_request','detail':'after: is the cursor of another request'}");
+      answer(400, "{'code':'invalid_request','detail':'after: is the cursor of another release'}");
 
   private final Script script = new Script();
 
@@ -34,32 +35,23 @@ class MixedReleasesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"old,old,true", "new,new,false", "old,new,false", "new,old,false"})
-  void onlyThePreviousReleaseByItselfMayFindFewer(String first, String second, boolean allowed) {
-    browse("foxlamp", first, second, pageOf(2));
+  @CsvSource({"old,true", "new,false"})
+  void onlyThePreviousReleaseMayMatchWordsOtherwise(String node, boolean allowed) {
+    browse("foxlamp", node, node, pageOf(2));
     assertThat(script.broken()).isSubsetOf(Promise.ONE_PREFIX).hasSize(allowed ? 0 : 1);
   }
 
+  @Test
+  void itsSearchesWithoutWordsAreCompared() {
+    browse("", "old", "old", pageOf(2));
+    assertThat(script.broken()).containsExactly(Promise.ONE_PREFIX);
+  }
+
   @ParameterizedTest
-  @CsvSource({
-    "foxlamp,old,new,true",
-    "foxlamp,new,old,true",
-    "foxlamp,new,new,false",
-    "foxlamp,old,old,false",
-    "red,old,new,false",
-    "red,new,old,false"
-  })
-  void aCursorIsRefusedOnlyWhereTheReleasesMayDiffer(
-      String q, String first, String second, boolean allowed) {
-    browse(q, first, second, REFUSED);
+  @CsvSource({"old,new,true", "new,old,true", "new,new,false"})
+  void aCursorIsRefusedOnlyWhereAnotherReleaseMayRun(String first, String second, boolean allowed) {
+    browse("red", first, second, REFUSED);
     assertThat(script.broken()).isSubsetOf(Promise.WELL_FORMED).hasSize(allowed ? 0 : 1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"red,old,true", "foxlamp,new,true", "foxlamp,old,false"})
-  void aCursorMustBeRefusedWhereTheyDo(String q, String first, boolean allowed) {
-    browse(q, first, "new", pageOf(3));
-    assertThat(script.broken()).isSubsetOf(Promise.ONE_PREFIX).hasSize(allowed ? 0 : 1);
   }
 
   private static Answer pageOf(int total) {

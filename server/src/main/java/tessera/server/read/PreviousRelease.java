@@ -1,0 +1,189 @@
+package tessera.server.read;
+
+import static tessera.index.Refusal.Code.OVERLOADED;
+
+import io.netty.handler.codec.http.QueryStringEncoder;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.Partitions;
+import tessera.cluster.api.PreviousNodes;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
+import tessera.index.Json;
+import tessera.server.http.Arguments;
+import tessera.server.http.Exchange;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Passes reads to the previous release's nodes, over HTTP and with the client's own key, while some
+ * partition has no node of this release. So one release answers the whole of each.
+ *
+ * <p>This node's snapshots must not go back, whoever answers. So a read of the newest is sent with
+ * the token of this node's, and a {@link PassedRead} waits until this node has its answer's.
+ */
+public final class PreviousRelease implements AutoCloseable {
+  private static final int MAX_OPEN_READS = 1024;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Longer than any read may wait for its snapshot and then take. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
+
+  /** A request's text may hold half of a surrogate pair, which UTF-8 cannot. */
+  private static final ObjectWriter ASCII =
+      Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+
+  private static final String TOKEN = "token";
+  private static final String WAIT = "wait_ms";
+
+  private record Target(String pathAndQuery, String method, HttpRequest.BodyPublisher body) {}
+
+  private final Service service;
+  private final Optional<SSLContext> tls;
+  private final Semaphore openReads = new Semaphore(MAX_OPEN_READS);
+  private @Nullable HttpClient http;
+
+  /** {@code tls} trusts the other nodes' certificates. Without it they speak plain HTTP. */
+  public PreviousRelease(Service service, Optional<SSLContext> tls) {
+    this.service = service;
+    this.tls = tls;
+  }
+
+  /**
+   * A handler that posts a read's members to this path if it must, and else leaves it to its own.
+   */
+  public Consumer<Exchange> orPost(String path, Consumer<Exchange> own) {
+    return or(
+        own,
+        (_, members) ->
+            new Target(path, "POST", BodyPublishers.ofByteArray(ASCII.writeValueAsBytes(members))));
+  }
+
+  /**
+   * The same for a path that takes only parameters.
+   *
+   * @param fromPath gives those that the request's own path stands for
+   */
+  public Consumer<Exchange> orGet(
+      String path, Function<Exchange, Map<String, String>> fromPath, Consumer<Exchange> own) {
+    return or(
+        own,
+        (exchange, members) -> {
+          Map<String, String> parameters = new HashMap<>(exchange.target().parameters());
+          parameters.putAll(fromPath.apply(exchange));
+          Stream.of(TOKEN, WAIT)
+              .filter(members::hasNonNull)
+              .forEach(name -> parameters.put(name, members.get(name).asString()));
+          var target = new QueryStringEncoder(path);
+          parameters.forEach(target::addParam);
+          return new Target(target.toString(), "GET", BodyPublishers.noBody());
+        });
+  }
+
+  private Consumer<Exchange> or(
+      Consumer<Exchange> own, BiFunction<Exchange, ObjectNode, Target> form) {
+    return exchange -> {
+      if (nodes().takeReads() && !exchange.isRehearsal()) {
+        pass(exchange, members -> form.apply(exchange, members));
+      } else {
+        own.accept(exchange);
+      }
+    };
+  }
+
+  PreviousNodes nodes() {
+    return service.partitions().map(Partitions::previousNodes).orElse(PreviousNodes.NONE);
+  }
+
+  /** Nearly every node ends without having needed it. */
+  synchronized HttpClient http() {
+    if (http == null) {
+      HttpClient.Builder client =
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .proxy(HttpClient.Builder.NO_PROXY)
+              .connectTimeout(CONNECT_TIMEOUT);
+      tls.ifPresent(client::sslContext);
+      http = client.build();
+    }
+    return http;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (http != null) {
+      http.shutdownNow();
+    }
+  }
+
+  private void pass(Exchange exchange, Function<ObjectNode, Target> form) {
+    Arguments arguments = Arguments.of(exchange);
+    ObjectNode members = Json.MAPPER.createObjectNode().setAll(arguments.rest());
+    if (namesItsSnapshot(members)) {
+      send(exchange, form.apply(members), /* namesItsSnapshot= */ true);
+      return;
+    }
+    ReadConsistency terms = ConsistencyParser.take(arguments, null, /* newest= */ false);
+    long waitMillis = Math.max(terms.patience().toMillis(), ConsistencyParser.DEFAULT_WAIT_MILLIS);
+    PinnedRead.start(
+        service,
+        exchange,
+        terms,
+        read -> {
+          members.put(TOKEN, read.token().encode()).put(WAIT, waitMillis);
+          read.release();
+          send(exchange, form.apply(members), /* namesItsSnapshot= */ false);
+        });
+  }
+
+  private static boolean namesItsSnapshot(JsonNode members) {
+    return members.hasNonNull("at")
+        || (members.hasNonNull("after") && !members.path("newest").booleanValue(false))
+        || members.path("searches").valueStream().anyMatch(PreviousRelease::namesItsSnapshot);
+  }
+
+  private void send(Exchange exchange, Target target, boolean namesItsSnapshot) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .method(target.method, target.body)
+            .header("Tessera-Cluster", Long.toString(service.clusterId()))
+            .timeout(ANSWER_TIMEOUT);
+    if (exchange.key() != null) {
+      request.header("Authorization", "Bearer " + exchange.key().secret());
+    }
+    String scheme = tls.isPresent() ? "https://" : "http://";
+    var read =
+        new PassedRead(
+            service,
+            this,
+            exchange,
+            namesItsSnapshot,
+            node -> request.uri(URI.create(scheme + node + target.pathAndQuery)).build());
+    if (!openReads.tryAcquire()) {
+      throw OVERLOADED.because("this node is passing too many reads to the previous release");
+    }
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            read.run();
+          } finally {
+            openReads.release();
+          }
+        });
+  }
+}

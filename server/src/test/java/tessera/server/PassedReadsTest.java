@@ -1,0 +1,191 @@
+package tessera.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.client.Credentials;
+import tessera.client.Export;
+import tessera.client.NodeClient;
+import tessera.cluster.api.PreviousNodes;
+import tessera.cluster.secrets.Access;
+import tessera.cluster.secrets.ApiKey;
+import tessera.cluster.secrets.KeyLimits;
+import tessera.cluster.secrets.Secrets;
+import tessera.cluster.secrets.SecretsFile;
+
+/** A second server, with other listings at the same seqs, stands for the previous release. */
+class PassedReadsTest extends ServerFixture {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final ServerFixture old = new ServerFixture() {};
+  private volatile PreviousNodes nodes = PreviousNodes.NONE;
+
+  @BeforeEach
+  void startTheOther() throws IOException {
+    old.start();
+    old.stock(2_000, 4_000);
+    service.commit("{\"put\":{\"id\":\"own\"}}");
+    service.partitions =
+        new MirroredPartitions(service) {
+          @Override
+          public PreviousNodes previousNodes() {
+            return nodes;
+          }
+        };
+    passTo(List.of(addressOf(old)), List.of());
+  }
+
+  @AfterEach
+  void stopTheOther() {
+    old.stop();
+  }
+
+  @Test
+  void everyKindOfReadGetsTheOthersAnswer() throws IOException {
+    for (String path :
+        List.of(
+            "/v1/search?limit=2&pinned=k7,k8",
+            "/v1/listings/k1?fields=title,brand",
+            "/v1/listings/own",
+            "/v1/listings?id=a%2B%2F+b",
+            "/v1/config",
+            "/v1/search?limit=x",
+            "/v1/search?at=9&wait_ms=0")) {
+      assertThat(call("GET " + path, "").json()).isEqualTo(old.call("GET " + path, "").json());
+    }
+    String next = "{\"after\":" + ok(client.search("{}")).required("next") + "}";
+    for (var read :
+        Map.of(
+                "search",
+                next,
+                "searches",
+                "{\"searches\":[" + next + "]}",
+                "gets",
+                "{\"ids\":[\"k1\"]}")
+            .entrySet()) {
+      String line = "POST /v1/" + read.getKey();
+      assertThat(ok(call(line, read.getValue()))).isEqualTo(ok(old.call(line, read.getValue())));
+    }
+    try (Export export = client.export("{}")) {
+      assertThat(lastLineOf(export)).isEqualTo("{\"done\":true,\"count\":2000}");
+    }
+  }
+
+  @Test
+  void noAnswerIsOlderThanThisNodesSnapshot() throws IOException {
+    service.commit("{\"delete\":{\"id\":\"own\"}}");
+    assertProblem(client.search("{}"), 503, "lagging", "not yet at 2");
+
+    old.stock(1, 0);
+    assertThat(ok(client.search("{}")).required("snapshot").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void norNewerThanItsNextOwnAnswer() throws IOException {
+    old.stock(1, 0);
+
+    assertProblem(client.search("{}"), 503, "lagging", "trails");
+    assertProblem(client.export("{}").refusal().orElseThrow(), 503, "lagging", "trails");
+  }
+
+  @Test
+  void aNodeThatFallsSilentIsLeftForAnother() throws Exception {
+    try (var silent = new ServerSocket(0, 1, LOOPBACK)) {
+      passTo(List.of("127.0.0.1:" + silent.getLocalPort()), List.of(addressOf(old)));
+      var answer = new FutureTask<>(() -> client.get("k1"));
+      Thread.startVirtualThread(answer);
+      try (Socket _ = silent.accept()) {
+        passTo(List.of(), List.of(addressOf(old)));
+        ok(answer.get());
+      }
+    }
+  }
+
+  @Test
+  void anExportWhoseNodeFallsSilentIsCut() throws Exception {
+    try (var silent = new ServerSocket(0, 1, LOOPBACK)) {
+      passTo(List.of("127.0.0.1:" + silent.getLocalPort()), List.of());
+      String opening =
+          "{\"snapshot\":1,\"token\":\"%s\"}\n".formatted(FakeService.token(1).encode());
+      String head =
+          "HTTP/1.1 200 OK\r\ncontent-type: application/x-ndjson\r\ntransfer-encoding: chunked\r\n\r\n";
+      String chunk = "%x\r\n%s\r\n".formatted(opening.length(), opening);
+      var begun =
+          new FutureTask<>(
+              () -> {
+                Socket asked = silent.accept();
+                asked.getOutputStream().write((head + chunk).getBytes(UTF_8));
+                return asked;
+              });
+      Thread.startVirtualThread(begun);
+      try (Export export = client.export("{}");
+          Socket _ = begun.get()) {
+        assertThat(export.nextLine()).isEqualTo(opening.strip());
+        passTo(List.of(), List.of());
+        assertThatThrownBy(() -> lastLineOf(export)).isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  @Test
+  void anExportWhoseClientLeavesEndsOnTheOtherNodeToo() throws IOException {
+    old.stock(6_000, 4_000);
+    stock(1, 0);
+    try (Export export = client.export("{}")) {
+      assertThat(export.nextLine()).contains("\"snapshot\":2");
+    }
+    old.awaitNoPins();
+  }
+
+  @Test
+  void itGoesOverTlsUnderTheClientsOwnKey(@TempDir Path directory) throws Exception {
+    var limits = new KeyLimits(json("{\"id\":\"k5\"}").asObject(), null, null, null);
+    ApiKey scoped = ApiKey.generate("scoped", Access.SEARCH).limitedTo(limits);
+    Secrets secrets = Secrets.generate().with(scoped);
+    Path file = directory.resolve("secrets");
+    SecretsFile.create(file, secrets);
+    var certificate = new ServerCertificate.Own(secrets.authority(), Set.of("127.0.0.1"));
+    try (var reloader = new SecretsReloader(file, certificate)) {
+      restart(reloader.listenerSettings(new InetSocketAddress(LOOPBACK, 0)));
+      old.restart(reloader.listenerSettings(new InetSocketAddress(LOOPBACK, 0)));
+      passTo(List.of(addressOf(old)), List.of());
+      var credentials =
+          Credentials.trusting(scoped.secret(), List.of(secrets.authority().certificate()));
+
+      try (var shopper = new NodeClient(addressOf(this), credentials)) {
+        assertThat(ok(shopper.search("{}")).findValuesAsString("id")).containsExactly("k5");
+      }
+    }
+  }
+
+  private void passTo(List<String> fit, List<String> others) {
+    nodes = new PreviousNodes(fit, others, true);
+  }
+
+  private static String addressOf(ServerFixture node) {
+    return "127.0.0.1:" + node.server.address().getPort();
+  }
+
+  private static String lastLineOf(Export export) throws IOException {
+    String last = "";
+    for (String line; (line = export.nextLine()) != null; ) {
+      last = line;
+    }
+    return last;
+  }
+}
