@@ -44,12 +44,14 @@ abstract class Upgrade {
   private static final ClusterLimits LIMITS = Testbed.limits(5, 300, 0);
   static final Duration UNTIL_THE_FORMATS_RISE = Duration.ofMinutes(3);
 
+  /** The kettle has a colour, since a long workload replaces all the other listings. */
   private static final List<String> VERSIONED =
       List.of(
-          "{\"put\":{\"id\":\"kettle\",\"price\":19.99,\"stock\":3},\"version\":1}",
+          "{\"put\":{\"id\":\"kettle\",\"colour\":\"c3\",\"price\":19.99,\"stock\":3},\"version\":1}",
           "{\"patch\":{\"id\":\"kettle\",\"stock\":2},\"version\":3}",
           "{\"put\":{\"id\":\"gone\"},\"version\":1}",
           "{\"delete\":{\"id\":\"gone\"},\"version\":5}");
+
   static final List<String> LATE =
       List.of(
           "{\"put\":{\"id\":\"gone\"},\"version\":4}",
@@ -230,7 +232,8 @@ abstract class Upgrade {
       }
       shop.readEveryNode();
       for (String node : cluster.nodes) {
-        assertThat(shop.driver.search(node, byColour()).json().path("hits")).isNotEmpty();
+        Answer answer = shop.driver.search(node, byColour());
+        assertThat(answer.json().path("hits")).as(answer::toString).isNotEmpty();
       }
     } while (rise != seqOfRise());
     Set<Long> earlier = previousHoldsEarlyPatches ? Set.of() : cluster.epochsLedBy(previous);

@@ -340,7 +340,12 @@ class ExpiringDataTest {
   }
 
   private WriteOutcome write(String lines, String key) {
-    return rig.write(json(lines), key);
+    var outcome = rig.submit(json(lines), key);
+    // A delete may wait for room.
+    do {
+      rig.loop.pass(Rig.SMALL.flushInterval());
+    } while (!outcome.isDone());
+    return outcome.join();
   }
 
   private String patch(String id) {
