@@ -3,6 +3,7 @@ package tessera.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.Security;
 import tessera.bench.engine.TesseraEngine;
 import tessera.bench.http.Http;
 import tessera.bench.measure.Catalogue;
@@ -81,7 +83,16 @@ class BenchmarkIT {
             Duration.ofSeconds(3),
             0,
             1);
-    try (LocalCluster cluster = LocalCluster.create(directory, 1, Testbed.limits(3, 300, 0));
+    Path schema =
+        Files.writeString(directory.resolve("schema.json"), load.catalogue().schema().toJson());
+    try (LocalCluster cluster =
+            LocalCluster.create(
+                directory.resolve("cluster"),
+                1,
+                1,
+                Testbed.limits(3, 300, 0),
+                Security.NONE,
+                "--schema=" + schema);
         var http = new Http()) {
       var engine = TesseraEngine.find(http, cluster.addresses().getFirst().http());
       return new Run(engine, load, 1, _ -> {}).run();

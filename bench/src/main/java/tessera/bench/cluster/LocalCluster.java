@@ -42,7 +42,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public static LocalCluster create(
-      Path directory, int partitions, int replicas, ClusterLimits limits, Security security)
+      Path directory,
+      int partitions,
+      int replicas,
+      ClusterLimits limits,
+      Security security,
+      String... options)
       throws IOException, InterruptedException {
     Files.createDirectories(directory);
     try (Stream<Path> files = Files.list(directory)) {
@@ -57,6 +62,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     up.addAll(limits.flags());
     up.addAll(security.flags());
+    up.addAll(List.of(options));
     LocalCluster cluster = new LocalCluster(directory.toAbsolutePath(), up, security);
     Runtime.getRuntime().addShutdownHook(cluster.killOnExit);
     try {
