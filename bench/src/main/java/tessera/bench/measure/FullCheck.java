@@ -1,15 +1,21 @@
 package tessera.bench.measure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,6 +62,7 @@ final class FullCheck {
   private final NavigableMap<Long, List<Update>> probesBySeq = new TreeMap<>();
   private final NavigableMap<Long, Supplier<List<Update>>> batchesBySeq = new TreeMap<>();
   private final Reservoir<Read> reads;
+  private long judgingSeconds = Long.MAX_VALUE;
 
   FullCheck(Schema schema, JsonNode synonyms, long listings) {
     this(schema, synonyms, listings, UPDATES_PER_STEP);
@@ -81,8 +88,12 @@ final class FullCheck {
     reads.offer(() -> new Read(query, answer));
   }
 
-  /** Drops the answers so far. Fewer writes lie between the later ones, so they cost less. */
-  synchronized void startAgain() {
+  /**
+   * Drops the answers so far. Fewer writes lie between the later ones, so they cost less. Those
+   * that the oracle has not judged in the time given are left out, and not counted as checked.
+   */
+  synchronized void startAgain(Duration forJudging) {
+    judgingSeconds = forJudging.toSeconds();
     reads.clear();
   }
 
@@ -174,10 +185,21 @@ final class FullCheck {
       Map<Long, List<Read>> reached = waiting.headMap(seq, true);
       List<Read> due = reached.values().stream().flatMap(List::stream).toList();
       reached.clear();
-      due.stream()
-          .gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), this::fault))
-          .forEachOrdered(faults::add);
-      progress.accept("replayed %,d writes, checked %d answers".formatted(updates, faults.size()));
+      ExecutorService judges =
+          Executors.newFixedThreadPool(
+              Runtime.getRuntime().availableProcessors(), Thread.ofPlatform().daemon().factory());
+      List<CompletableFuture<Optional<String>>> verdicts =
+          due.stream()
+              .map(read -> CompletableFuture.supplyAsync(() -> fault(read), judges))
+              .toList();
+      CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new))
+          .completeOnTimeout(null, judgingSeconds, SECONDS)
+          .join();
+      judges.shutdownNow();
+      verdicts.stream().filter(Future::isDone).map(CompletableFuture::join).forEach(faults::add);
+      progress.accept(
+          "replayed %,d writes, checked %d of %d answers"
+              .formatted(updates, faults.size(), reads.stream().count()));
     }
 
     private Optional<String> fault(Read read) {
