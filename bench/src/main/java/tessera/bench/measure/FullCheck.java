@@ -205,8 +205,7 @@ final class FullCheck {
     private Optional<String> fault(Read read) {
       JsonNode search = Json.parse(read.query.argument());
       long snapshot = read.snapshot();
-      return Pages.askedFor(
-              search, oracle.pages(snapshot, search, Unheld.NONE, Oracle.Guessing.ALWAYS))
+      return Pages.askedFor(search, oracle.pages(snapshot, search, Unheld.NONE))
           .differenceFrom(read.answer.body().get())
           .map(difference -> "%s at %d: %s".formatted(search, snapshot, difference));
     }

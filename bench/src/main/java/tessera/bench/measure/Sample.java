@@ -352,8 +352,7 @@ final class Sample {
     }
     if (watch.isolates(request)) {
       Optional<String> fault =
-          Pages.askedFor(
-                  request, oracle.pages(snapshot, request, Unheld.NONE, Oracle.Guessing.ALWAYS))
+          Pages.askedFor(request, oracle.pages(snapshot, request, Unheld.NONE))
               .differenceFrom(actual);
       if (fault.isEmpty() || oracle.unknownWords(snapshot, request).isEmpty()) {
         return fault.map(it -> "%s at %d: %s".formatted(request, snapshot, it));

@@ -236,8 +236,7 @@ record SampledSearch(Oracle oracle, Watch watch, long snapshot, ObjectNode searc
   }
 
   private ObjectNode answer(Unheld others) {
-    return Pages.askedFor(search, oracle.pages(snapshot, search, others, Oracle.Guessing.ALWAYS))
-        .answer();
+    return Pages.askedFor(search, oracle.pages(snapshot, search, others)).answer();
   }
 
   private static List<JsonNode> hits(Page page) {

@@ -17,7 +17,4 @@ interface Listings {
 
   /** What is supposed of further listings, if these are a sample. */
   Unheld unheld();
-
-  /** That of the release which serves them. */
-  Oracle.Guessing guessing();
 }

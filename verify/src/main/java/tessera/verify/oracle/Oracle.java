@@ -29,14 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
  * choose a snapshot ({@code token}, {@code at}, {@code after} and the like) are ignored.
  */
 public final class Oracle {
-  /** When joined words, split words and other endings match. */
-  public enum Guessing {
-    ALWAYS,
-    /**
-     * Only if no listing matches exactly, as in 0.3.0. Synonyms too are then taken as it took them.
-     */
-    AS_LAST_RESORT
-  }
 
   /** A batch that has been parsed and analysed, which is most of the cost of applying it. */
   public static final class Prepared {
@@ -503,22 +495,7 @@ public final class Oracle {
   /** The same, of an oracle that holds a sample. */
   public Page search(long snapshot, JsonNode request, @Nullable Place after, Unheld others) {
     long began = after == null ? snapshot : after.began;
-    return pages(new Snapshot(snapshot, others, Guessing.ALWAYS), began, request).after(after);
-  }
-
-  /** The same, by either release's rules. */
-  public Page search(long snapshot, JsonNode request, @Nullable Place after, Guessing guessing) {
-    long began = after == null ? snapshot : after.began;
-    return pages(new Snapshot(snapshot, Unheld.NONE, guessing), began, request).after(after);
-  }
-
-  /**
-   * Whether some listing has a joined, split or otherwise ended spelling of the words or their
-   * synonyms; or a rule applies by another spelling, to an unfinished query, or to one with under
-   * ten exact matches. Any other search is the same in 0.3.0.
-   */
-  public boolean mayMatchOtherwiseInPreviousRelease(long snapshot, JsonNode request) {
-    return selection(snapshot, snapshot, Search.speltOut(request)).mayDifferFromPreviousRelease();
+    return pages(new Snapshot(snapshot, others), began, request).after(after);
   }
 
   /** Those of a search whose first page was in the snapshot {@code began}. */
@@ -527,8 +504,8 @@ public final class Oracle {
   }
 
   /** Those of a search that began in this snapshot. */
-  public Pages pages(long snapshot, JsonNode request, Unheld others, Guessing guessing) {
-    return pages(new Snapshot(snapshot, others, guessing), snapshot, request);
+  public Pages pages(long snapshot, JsonNode request, Unheld others) {
+    return pages(new Snapshot(snapshot, others), snapshot, request);
   }
 
   private Pages pages(Snapshot listings, long began, JsonNode request) {
@@ -663,21 +640,14 @@ public final class Oracle {
     private final long at;
 
     private final Unheld unheld;
-    private final Guessing guessing;
 
     Snapshot(long at) {
-      this(at, Unheld.NONE, Guessing.ALWAYS);
+      this(at, Unheld.NONE);
     }
 
-    Snapshot(long at, Unheld unheld, Guessing guessing) {
+    Snapshot(long at, Unheld unheld) {
       this.at = at;
       this.unheld = unheld;
-      this.guessing = guessing;
-    }
-
-    @Override
-    public Guessing guessing() {
-      return guessing;
     }
 
     @Override

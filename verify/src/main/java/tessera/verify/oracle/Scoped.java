@@ -35,9 +35,4 @@ record Scoped(Listings all, Predicate<Item> isInScope) implements Listings {
   public Unheld unheld() {
     return all.unheld();
   }
-
-  @Override
-  public Oracle.Guessing guessing() {
-    return all.guessing();
-  }
 }

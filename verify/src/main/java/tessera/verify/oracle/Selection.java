@@ -102,10 +102,6 @@ final class Selection {
     return wording.unknownWords();
   }
 
-  boolean mayDifferFromPreviousRelease() {
-    return wording.mayDifferFromPreviousRelease();
-  }
-
   /** As typed. */
   List<String> missingWords(Item item) {
     List<Term> terms = wording.terms(item, searchedFields);

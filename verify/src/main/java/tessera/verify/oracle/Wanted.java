@@ -207,12 +207,6 @@ final class Wanted {
     return Stream.of(exact.stream(), slips.stream(), inPhrases, ofSynonyms).flatMap(terms -> terms);
   }
 
-  /** Its own, and those of its synonyms. */
-  Stream<List<Term>> allGuesses() {
-    return Stream.concat(
-        guesses.stream(), allSynonyms().flatMap(List::stream).flatMap(Wanted::allGuesses));
-  }
-
   private Stream<List<Wanted>> allSynonyms() {
     return Stream.of(synonyms, looseSynonyms, standIns).flatMap(List::stream);
   }

@@ -63,9 +63,6 @@ final class Wording {
   /** For some words, a term that a listing has if its headline has the word. */
   private final Map<Term, Term> headlineTerms = new HashMap<>();
 
-  private boolean hasSynonyms;
-  private boolean synonymsMayDiffer;
-
   Wording(
       JsonNode request,
       JsonNode synonyms,
@@ -95,32 +92,20 @@ final class Wording {
     distinct = List.copyOf(byWord.values());
     boolean extended = analysis.isExtended() && !distinct.isEmpty();
     boolean guesses = extended && inPlace.size() <= MAX_WORDS_GUESSED;
-    boolean alwaysGuesses = listings.guessing() == Oracle.Guessing.ALWAYS;
-    addSpellings(query, inPlace, guesses && alwaysGuesses);
-    if (guesses && alwaysGuesses) {
+    addSpellings(query, inPlace, guesses);
+    if (guesses) {
       WordGuesses.halfTyped(query, analysis, WordGuesses.Sieve.NONE).forEach(this::addHalfTyped);
     }
     addStartsAndIds();
-    List<Synonym> asWritten = rules.of(query.typed());
-    if (!alwaysGuesses) {
-      asWritten.forEach(synonym -> add(synonym, true, false, false));
-      if (extended && query.unfinished() != null) {
-        rules.completing(query.typed()).forEach(synonym -> add(synonym, true, false, false));
-      }
-    }
-    List<Synonym> asTyped = alwaysGuesses ? rules.of(query) : List.of();
+    List<Synonym> asTyped = rules.of(query);
     addSynonyms(asTyped, guesses, false);
-    if (alwaysGuesses) {
-      rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
-    }
+    rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
 
     long exact = extended ? countExact(distinct) + listings.unheld().exactMatches() : 1;
     boolean typos = request.path("typos").asBoolean(false) && exact < PLENTY;
     boolean most = request.path("match").asString("all").equals("most");
     doubted =
-        distinct.stream()
-            .filter(word -> typos && !(extended && alwaysGuesses && isSpeltRight(word, most)))
-            .toList();
+        distinct.stream().filter(word -> typos && !(extended && isSpeltRight(word, most))).toList();
     List<Wanted> lacked =
         guesses && exact == 0
             ? doubted.stream().filter(word -> isRare(word, 1)).toList()
@@ -133,19 +118,12 @@ final class Wording {
       }
     }
     if (guesses && exact == 0 && !request.has(KEEPS_LINKS)) {
-      if (!alwaysGuesses) {
-        addLastResorts();
-      }
+
       for (int link : query.links()) {
         inPlace.get(link).giveUpFor(inPlace.get(query.firstTellingPlace()));
       }
     }
 
-    if (!alwaysGuesses) {
-      lacked.forEach(this::addSynonymsOfCorrections);
-      query.wholeWords().forEach(whole -> addWhole(whole, asWritten));
-      return;
-    }
     if (guesses && typos) {
       addSynonyms(asTyped, true, true);
       addDespiteTypos(lacked);
@@ -154,23 +132,6 @@ final class Wording {
       addSynonymsOfParts(place);
     }
     query.wholeWords().forEach(whole -> addWhole(whole, asTyped));
-    synonymsMayDiffer |=
-        hasSynonyms
-            && (exact < PLENTY || query.unfinished() != null || !asWritten.containsAll(asTyped));
-  }
-
-  /** See {@link Oracle#mayMatchOtherwiseInPreviousRelease}. */
-  boolean mayDifferFromPreviousRelease() {
-    return synonymsMayDiffer
-        || distinct.stream().flatMap(Wanted::allGuesses).anyMatch(this::isHeld);
-  }
-
-  /** In any field. */
-  private boolean isHeld(List<Term> guess) {
-    List<Term> words = guess.stream().filter(term -> !headlineTerms.containsValue(term)).toList();
-    return listings
-        .holding(List.of(), words.stream().map(List::of).toList(), 0)
-        .anyMatch(item -> terms(item, searchedFields).containsAll(words));
   }
 
   boolean isUnfinished() {
@@ -304,7 +265,6 @@ final class Wording {
                 part(split.first(), List.of(), split.firstStems(analysis), ofFirst),
                 part(split.second(), starts, split.secondStems(analysis), ofSecond));
         inPlace.get(place).addSynonym(parts, false);
-        synonymsMayDiffer = true;
       }
     }
   }
@@ -315,29 +275,6 @@ final class Wording {
     termsOf(stems).forEach(stem -> part.addAlternative(List.of(stem)));
     synonyms.forEach(one -> part.addSynonym(wordsOf(one, false, false), true));
     return part;
-  }
-
-  /** Any neighbours may be joined, but only an unknown word changes. Any field will do. */
-  private void addLastResorts() {
-    for (Alternative guess : WordGuesses.of(query, analysis, WordGuesses.Sieve.NONE)) {
-      List<Wanted> words = inPlace.subList(guess.from(), guess.to());
-      if (words.size() > 1
-          || query.fallbacks().contains(guess)
-          || words.stream().allMatch(word -> isRare(word, 1))) {
-        words.forEach(word -> word.addGuess(termsOf(guess.words())));
-      }
-    }
-  }
-
-  /** In 0.3.0, only a word that no listing has may be a slip for a rule's word. */
-  private void addSynonymsOfCorrections(Wanted lacked) {
-    int place = inPlace.indexOf(lacked);
-    rules
-        .words()
-        .filter(lacked::isSlipFor)
-        .flatMap(meant -> rules.of(SynonymRules.with(query.typed(), place, meant)).stream())
-        .filter(synonym -> synonym.from() <= place && place < synonym.to())
-        .forEach(synonym -> add(synonym, false, false, false));
   }
 
   private List<Term> termsOf(Alternative other) {
@@ -370,7 +307,7 @@ final class Wording {
 
   /** A synonym is wanted as it would be if it were typed. */
   private void add(Synonym synonym, boolean isExact, boolean guesses, boolean typos) {
-    hasSynonyms = true;
+
     List<Wanted> words = wordsOf(synonym, guesses, typos);
     wordsFor(synonym).forEach(word -> word.addSynonym(words, isExact));
   }
