@@ -38,7 +38,7 @@ class Pool(Enum):
     COMPUTING = 3
 
 
-POOLS = {"acceptance": Pool.CLUSTERS} | dict.fromkeys(["index", "store", "verify", "sim", "fuzz"], Pool.COMPUTING)
+POOLS = {"acceptance": Pool.CLUSTERS} | dict.fromkeys(["index", "store", "verify", "sim"], Pool.COMPUTING)
 
 
 class Job(NamedTuple):
