@@ -39,5 +39,15 @@ They fail under `PARTITIONS_DROP_KEYS`, `ONLY_PARTITIONS_WITH_LINES_KEEP_KEYS`, 
 `known-issues/run best-effort-lacks-keys` holds for a restore into one partition and into two.
 
 **Cost.** Each node of each partition logs 42 bytes for a batch with a key, and the ids that its answer lists, and keeps them for 11 to 15 minutes.
+Two partitions of two nodes each took 7,500 batches of 35 patches, at up to 300 a second and after 35 s of warming. Both builds ran side by side on 8 cores of a machine with a load of about 60, three times. So only the pairs can be compared.
+
+| before, after | first | second | third |
+| --- | --- | --- | --- |
+| Median answer, ms | 41.5, 41.9 | 28.5, 28.2 | 35.7, 36.4 |
+| p99, ms | 96.0, 96.0 | 76.8, 74.5 | 73.5, 72.5 |
+| CPU of the primary's two nodes, µs a batch | 2,353, 2,337 | 2,499, 2,467 | 2,627, 2,588 |
+| CPU of the partitions' four nodes, µs a batch | 4,589, 4,820 | 4,712, 5,127 | 4,908, 5,136 |
+
+So a write waits no longer, and the partitions spend 5 to 9% more CPU on these small writes. A run is opened and merged for each round, so fuller rounds should cost less in proportion. That, and more partitions, were not measured.
 
 **What is left.** `recover --new-cluster --give-up last-keys` still gives the keys up, as the operator tells it to. A best-effort backup and a restore keep them. A key that was only settled takes no round, and stays with the primary's group.

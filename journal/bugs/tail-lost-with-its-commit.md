@@ -21,7 +21,7 @@ checks Kafka's log by them as it does by its checkpoint: the log must reach that
 An offset only rises, so a late, repeated or evicted task's request is harmless, and one request both raises and reads. It is logged even if it raises nothing, so a deposed primary cannot answer it.
 The offset is committed before the write is sent, so any prefix of the log that has the write has the offset.
 
-**Tests.** `KafkaTopicIT.soDoesOneThatIsLostWithEveryCommitThatNamesIt`, with the offsets used again and with the log left short, on a real broker and worker. `SourceOffsetsTest` has takeovers, power cuts and copied disks, and fails under `OFFSETS_ARE_READ_WITHOUT_A_RECORD`.
+**Tests.** `KafkaTopicIT.soDoesOneThatIsLostWithEveryCommitThatNamesIt`, with the offsets used again and with the log left short, on a real broker and worker. `SourceOffsetsTest` has takeovers, power cuts and copied disks, and fails under `OFFSETS_ARE_READ_WITHOUT_A_RECORD`. `BestEffortBackupTest` restores the offsets into other layouts.
 `known-issues/run tail-lost-with-its-commit` holds with one partition and with two.
 
 **Cost.** One more commit in the cluster for each poll that has records. The sink needs a cluster of this release, and waits until its formats have risen.

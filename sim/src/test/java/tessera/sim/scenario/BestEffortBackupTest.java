@@ -31,6 +31,8 @@ import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogPosition;
+import tessera.store.id.SourceOffset;
+import tessera.store.id.SourceOffsets;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
@@ -44,6 +46,10 @@ class BestEffortBackupTest extends PartitionScenario {
 
   /** The stocks in a restored cluster, and whether it honours a token. */
   private record Restored(Map<String, Long> stocks, boolean hasToken) {}
+
+  private interface Question {
+    void ask(StoreWriter writer, Consumer<WriteOutcome> done);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -233,6 +239,24 @@ class BestEffortBackupTest extends PartitionScenario {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aFeedsOffsetsAreRestoredIntoAnyLayout(int partitions) throws Exception {
+    start();
+    var reached = new SourceOffsets(List.of(new SourceOffset(7, 30, 2)));
+    var _ = cluster.await(p.call(service -> service.raiseOffsets(reached)));
+    save(put(A, 5));
+    var unknown = new SourceOffsets(List.of(new SourceOffset(7, 0, 0)));
+
+    Started whole = cluster.await(p.call(service -> service.backups().start()));
+    for (Started backup : List.of(whole, beginAt(p))) {
+      assertThat(
+              askRestored(
+                  backup, partitions, List.of((it, done) -> it.raiseOffsets(unknown, done))))
+          .containsExactly(new WriteOutcome.Raised(reached));
+    }
+  }
+
   @Test
   void oneThatCouldNotBeRestoredIsRefused() {
     start();
@@ -258,12 +282,30 @@ class BestEffortBackupTest extends PartitionScenario {
 
   private void assertRestoresKeys(Started backup, int partitions, Map<String, Saved> answers)
       throws Exception {
+    List<String> keys = List.copyOf(answers.keySet());
+    List<WriteOutcome> settled =
+        askRestored(
+            backup,
+            partitions,
+            keys.stream().<Question>map(key -> (it, done) -> it.settle(key, done)).toList());
+    for (int i = 0; i < keys.size(); i++) {
+      assertThat(settled.get(i))
+          .as("the answer under %s", keys.get(i))
+          .usingRecursiveComparison()
+          .ignoringFields("token.clusterId")
+          .isEqualTo(answers.get(keys.get(i)));
+    }
+  }
+
+  /** What the first node of the restored group that orders writes answers, if it leads alone. */
+  private List<WriteOutcome> askRestored(Started backup, int partitions, List<Question> questions)
+      throws Exception {
     // A weakening's run gives a scenario no directory.
     Path data = Files.createTempDirectory("restored");
     install(backup, GroupId.primaryOf(partitions), data);
-    Map<String, CompletableFuture<WriteOutcome>> settled = new LinkedHashMap<>();
-    answers.keySet().forEach(key -> settled.put(key, new CompletableFuture<>()));
-    Consumer<Throwable> fail = why -> settled.values().forEach(it -> it.completeExceptionally(why));
+    List<CompletableFuture<WriteOutcome>> outcomes =
+        questions.stream().map(_ -> new CompletableFuture<WriteOutcome>()).toList();
+    Consumer<Throwable> fail = why -> outcomes.forEach(it -> it.completeExceptionally(why));
     try (FileDisk disk = FileDisk.open(data);
         var loop = new ThreadLoop("restored", 0, fail)) {
       Store store =
@@ -271,29 +313,29 @@ class BestEffortBackupTest extends PartitionScenario {
                   () -> Store.open(disk, loop, new Random(1), Tuning.DEFAULT, fail::accept),
                   loop::execute)
               .join();
-      loop.execute(() -> settleAlone(store, settled));
-      CompletableFuture.allOf(settled.values().toArray(CompletableFuture[]::new)).join();
+      loop.execute(
+          () -> {
+            StoreWriter writer = leadAlone(store);
+            for (int i = 0; i < questions.size(); i++) {
+              questions.get(i).ask(writer, outcomes.get(i)::complete);
+            }
+          });
+      List<WriteOutcome> answers = outcomes.stream().map(CompletableFuture::join).toList();
       CompletableFuture.runAsync(store::close, loop::execute).join();
+      return answers;
     } finally {
       IOUtils.rm(data);
     }
-    answers.forEach(
-        (key, first) ->
-            assertThat(settled.get(key).join())
-                .as("the answer under %s", key)
-                .usingRecursiveComparison()
-                .ignoringFields("token.clusterId")
-                .isEqualTo(first));
   }
 
-  private static void settleAlone(Store store, Map<String, CompletableFuture<WriteOutcome>> keys) {
+  private static StoreWriter leadAlone(Store store) {
     Runnable commit = () -> store.log().commit(store.log().last().position());
     commit.run();
     store.identity().promise(store.identity().promised().next());
     StoreWriter writer = store.lead(store.config().orElseThrow(), false, commit);
     commit.run();
     writer.start();
-    keys.forEach((key, outcome) -> writer.settle(key, outcome::complete));
+    return writer;
   }
 
   private Started beginAt(Machine node) {

@@ -28,9 +28,7 @@ public record SourceOffsets(List<SourceOffset> all) {
   public static Optional<Refusal> objectionIn(Formats formats) {
     return formats.hasLog(Formats.SIXTH_LOG)
         ? Optional.empty()
-        : Optional.of(
-            Refusal.Code.UNAVAILABLE.because(
-                Formats.needsThisRelease("keeping a feed's offsets").detail()));
+        : Optional.of(Formats.needsThisRelease("keeping a feed's offsets"));
   }
 
   /** An offset only rises, so a late or repeated request changes none. */
