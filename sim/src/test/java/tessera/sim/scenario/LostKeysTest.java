@@ -31,9 +31,7 @@ class LostKeysTest extends PartitionScenario {
   void afterAForcedRecoveryFromOlderLogs(int partitions, boolean onPreviousFormats) {
     Layout layout = Layout.of(3).withPartitions(partitions);
     if (onPreviousFormats) {
-      startOnThePreviousFormats(layout);
-      s2.install(Formats.Range.PREVIOUS_RELEASE);
-      s2.restart();
+      startOn(Formats.PREVIOUS, layout);
     } else {
       start(layout);
     }

@@ -9,8 +9,6 @@ import static tessera.sim.cluster.Cluster.carrying;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.PreviousNodes;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Network.Envelope;
@@ -73,9 +71,17 @@ class MixedReleasesTest extends PartitionScenario {
     assertThat(inRow(1, 1).isServing()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aWriteByWordsWaitsForTheFormats(int partitions) {
+  @Test
+  void aWriteByWordsWaitsForTheFormats() {
+    assertWritesByWordsWait(2);
+  }
+
+  @Test
+  void soDoesItWithOnePartition() {
+    assertWritesByWordsWait(1);
+  }
+
+  private void assertWritesByWordsWait(int partitions) {
     startOnThePreviousFormats(Layout.of(3).withPartitions(partitions));
     save(OIL.formatted(A), OIL.formatted(B));
     List<Packet> proposals = watch(carrying(Propose.class));

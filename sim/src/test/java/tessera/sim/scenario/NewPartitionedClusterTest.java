@@ -474,10 +474,9 @@ class NewPartitionedClusterTest extends PartitionScenario {
   }
 
   @Test
-  void aNodeOfThePreviousReleaseTakesPart() {
+  void aRowOfThePreviousReleaseTakesPart() {
     startOnThePreviousFormats(Layout.of(3).withPartitions(2));
-    Machine last = groupOf(B).leader();
-    last.install(Formats.Range.PREVIOUS_RELEASE);
+    List.of(A, B).forEach(id -> groupOf(id).leader().install(Formats.Range.PREVIOUS_RELEASE));
     loseTheRecordsAndADiskOfEachGroup();
 
     found(p);
