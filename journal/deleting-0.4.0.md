@@ -2,11 +2,12 @@
 
 **The problem.** Only a cluster of 0.5.0 upgrades while it serves, yet messages, gates and the Java client still allowed for 0.4.0 and 0.3.0. Only the tests of upgrades took those branches.
 
-**What went,** beside 0.4.0's matching: 600 lines were deleted and 241 added, tests included.
+**What went,** beside 0.4.0's matching: 729 lines were deleted and 256 added, of which 254 and 97 are in tests.
 
 - Nine members of messages that only 0.4.0 left out.
 - The gates on pings, ranking by zone, stand-ins for a lease, remembered addresses, the window of rounds, lost keys and refused limits.
 - The checks for messages that named no addressee, and a log that passed for empty to an old candidate.
+- The oracle's copy of 0.3.0's matching.
 - The client's ways round a node that cannot settle or does not name its cluster.
 
 **What stays.** The gates on origins, checkpoints and replay govern stored data. `Follow.inPieces` is always true, but 0.5.0 requires it. An envelope's `wire` and `to` may be absent, so that the log can name a node that is too old. A roster without `leased` may be stored.

@@ -39,7 +39,7 @@ A primary usually leaves small conditions to its builders, so until the rise it 
 ## How it is tested
 
 The oracle has only this release's matching, so the checker no longer compares a search with words that 0.5.0 may have answered. `FixedSearches` takes its place: 67 searches in a scope that no write touches. Each answer during the upgrade must equal that of the whole old cluster or of the whole new one, and the two must differ somewhere.
-That last check failed at first, since no search told the releases apart. `RollingUpgradeIT` and `PartitionedUpgradeIT` use it beside the real 0.5.0, row by row and partition by partition.
+That last check failed at first, since no search told the releases apart. Two now do. `RollingUpgradeIT` and `PartitionedUpgradeIT` use it beside the real 0.5.0, row by row and partition by partition.
 
 In the simulator a partition that answers another release's gatherer is a violation, and a tenth of the seeds with partitions now roll out. HTTP is not simulated, so `PassedReadsTest` covers the passing itself.
 
