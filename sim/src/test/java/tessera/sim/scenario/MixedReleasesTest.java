@@ -8,7 +8,10 @@ import static tessera.sim.cluster.Cluster.carrying;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.PreviousNodes;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Network.Envelope;
@@ -16,6 +19,7 @@ import tessera.cluster.env.RoundMessage.Propose;
 import tessera.cluster.env.RoundMessage.Voted;
 import tessera.index.Refusal.Code;
 import tessera.index.listing.BatchShare;
+import tessera.index.schema.Schema;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.probe.CatalogueReader;
@@ -28,7 +32,7 @@ import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 import tessera.verify.oracle.Json;
 
-/** One release answers the whole of a read, and none selects by words for a write. */
+/** One release answers the whole of a read, and no write depends on which release takes it. */
 class MixedReleasesTest extends PartitionScenario {
   private static final String OIL = "{'put':{'id':'%s','stock':1,'title':'olive oil'}}";
   private static final String BY_WORDS = "{'delete_where':{'title':{'words':'oil'}}}";
@@ -100,10 +104,56 @@ class MixedReleasesTest extends PartitionScenario {
         .containsExactly(2);
   }
 
-  /** The proposal is as a primary of the previous release would make it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aWriteThatNamesOneAttributeWaitsForTheFormats(int partitions) {
+    startOnThePreviousFormats(withAttributes(partitions));
+    save(
+        "{'put':{'id':'%s','title':'specs.size','specs':{'size':'L'},'more':{'specs.size':1}}}"
+            .formatted(A));
+    List<Packet> proposals = watch(carrying(Propose.class));
+    List<String> lines =
+        Stream.of(
+                "{'patch':{'id':'%s','stock':2},'if':{'$stored':{'specs.size':'L'}}}",
+                "{'patch':{'id':'%s','specs.size':'M'}}",
+                "{'patch':{'id':'%s','spec\\u0073.größe':'M'}}",
+                "{'patch_where':{'id':'%s'},'set':{'specs.size':'S'}}",
+                "{'put':{'id':'%s','specs.size':'S'}}")
+            .map(line -> line.formatted(A))
+            .toList();
+
+    for (String line : lines) {
+      WriteOutcome early = cluster.await(write(line));
+      assertThat(early).as(line).isNotInstanceOf(Saved.class);
+      assertThat(refusalOf(early)).isEqualTo(Code.UNAVAILABLE);
+    }
+    assertThat(proposals).as("what builders of the previous release would apply").isEmpty();
+    save("{'patch_where':{'specs.size':'L'},'set':{'stock':3},'if':{'specs.size':'L'}}");
+
+    cluster.runFor(ofMinutes(2));
+    lines.forEach(this::save);
+  }
+
   @Test
   void aBuilderRefusesItToo() {
-    startOnThePreviousFormats(Layout.of(3).withPartitions(2));
+    assertThat(voteOn(BY_WORDS)).as("its vote").contains("selects by words");
+  }
+
+  @Test
+  void aBuilderRefusesAnAttributeToo() {
+    assertThat(voteOn("{'patch':{'id':'%s','specs.size':'M'}}".formatted(A)))
+        .contains("one attribute");
+  }
+
+  private static Layout withAttributes(int partitions) {
+    Layout usual = Layout.of(3);
+    Schema schema = usual.schema().with("{\"specs\": {\"type\": \"attributes\"}}");
+    return new Layout(3, 1, usual.limits(), usual.tuning(), schema, partitions);
+  }
+
+  /** The proposal is as a primary of the previous release would make it. */
+  private String voteOn(String line) {
+    startOnThePreviousFormats(withAttributes(2));
     save(OIL.formatted(A));
     var real = carrying(Propose.class).and(packet -> packet.envelope().to() != null);
     List<Packet> proposals = watch(real);
@@ -114,20 +164,22 @@ class MixedReleasesTest extends PartitionScenario {
 
     Envelope sent = proposals.getFirst().envelope();
     Proposal own = ((Propose) sent.message()).proposal();
-    var share = new BatchShare(0, 2, BY_WORDS.replace('\'', '"').getBytes(UTF_8), new int[] {1});
+    var share = new BatchShare(0, 2, line.replace('\'', '"').getBytes(UTF_8), new int[] {1});
     var entry = new Proposal.Entry(own.entries().getFirst().batchId(), share, false);
-    var byWords = new Propose(new Proposal(own.attempt(), own.round(), true, List.of(entry)));
+    var theirs = new Propose(new Proposal(own.attempt(), own.round(), true, List.of(entry)));
     cluster
         .network()
         .from(p.name())
         .send(
             proposals.getFirst().to(),
-            new Envelope(sent.clusterId(), sent.from(), sent.epoch(), byWords));
+            new Envelope(sent.clusterId(), sent.from(), sent.epoch(), theirs));
     cluster.await("it votes", () -> !votes.isEmpty());
 
-    assertThat(votes.getFirst().message().toString()).as("its vote").contains("selects by words");
+    String vote = votes.getFirst().message().toString();
+    assertThat(vote).as("its vote").contains("needs every node");
     assertThat(refusalOf(cluster.await(outcome))).isEqualTo(Code.UNAVAILABLE);
     assertThat(stock(A)).isEqualTo(Optional.of(1L));
+    return vote;
   }
 
   private void startOnThePreviousRelease() {

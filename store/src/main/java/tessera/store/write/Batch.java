@@ -335,10 +335,15 @@ public final class Batch {
         schema);
   }
 
-  /** Each release matches words in its own way, so none selects by them while two may run. */
+  /** What each release does in its own way, none may do while two may run. */
   public @Nullable Refusal objectionUnder(Formats formats) {
-    return selectsByWords && !formats.hasLog(Formats.SIXTH_LOG)
-        ? Formats.needsThisRelease("a write that selects by words or a phrase")
+    if (formats.hasLog(Formats.SIXTH_LOG)) {
+      return null;
+    } else if (selectsByWords) {
+      return Formats.needsThisRelease("a write that selects by words or a phrase");
+    }
+    return DottedNames.areIn(source.ndjson, schema)
+        ? Formats.needsThisRelease("a write that names one attribute")
         : null;
   }
 
