@@ -341,10 +341,12 @@ class ExpiringDataTest {
 
   private WriteOutcome write(String lines, String key) {
     var outcome = rig.submit(json(lines), key);
-    // A delete may wait for room.
-    do {
-      rig.loop.pass(Rig.SMALL.flushInterval());
-    } while (!outcome.isDone());
+    rig.loop.pass(Rig.SMALL.flushInterval());
+    if (!outcome.isDone() && lines.contains("delete")) {
+      // A delete waits a second for room.
+      rig.loop.pass(Duration.ofMillis(1_200));
+    }
+    assertThat(outcome).isDone();
     return outcome.join();
   }
 
