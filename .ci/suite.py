@@ -26,7 +26,7 @@ UNKNOWN_S = 20
 SHOWN_CHARS = 30_000
 ISOLATED = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 QUICK_OF_CLUSTERS = re.compile(r"\b(ApiContractIT|PartitionedAnswersIT)\b")
-NOT_QUICK = re.compile(r"\bWeakeningTest\b")
+NOT_QUICK = re.compile(r"\bWeakeningTest\b|^models$")
 
 
 class Pool(Enum):
@@ -142,6 +142,7 @@ def main() -> int:
     options = ["-Dtessera.quick=true"] if arguments.quick else []
     jobs = [job for pom in sorted(ROOT.glob("*/pom.xml")) for job in jobs_of(pom.parent, times, options)]
     jobs.append(Job("known-issues", Pool.CLUSTERS, ROOT, ["nice", "known-issues/run"]))
+    jobs.append(Job("models", Pool.COMPUTING, ROOT, ["nice", "experiments/followers/check"]))
     if len({job.name for job in jobs}) < len(jobs):
         sys.exit("two test classes of one module have the same name")
     if arguments.quick:
