@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Runs the tests of a finished build, each class in a JVM and a network namespace of its own.
+"""Runs the tests of a finished build, each job in a JVM and a network namespace of its own.
 
-bin/test builds, and then calls this. All suites start together, and the longest classes first.
-Each job's time is printed as it ends, and its output is kept in target/tests.
+bin/test builds, and then calls this. A job is one class, or a few short ones that only compute. All suites start
+together, the longest jobs first. Each class's time is printed, and the output is kept in target/tests.
 """
 import argparse
 import os
@@ -11,8 +11,10 @@ import signal
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from enum import Enum
+from math import ceil
 from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
@@ -22,7 +24,10 @@ LOGS = ROOT / "target" / "tests"
 TIMES = ROOT / ".ci" / "times.txt"
 CORES = len(os.sched_getaffinity(0))
 LIMIT_S = 3000
-UNKNOWN_S = 20
+UNKNOWN_S = 60
+# Short classes share a JVM, since compiling the product anew would take most of their time.
+CLASSES_IN_A_BUNDLE = 10
+KEEPS_TIME = re.compile(r"Timeout|nanoTime|Thread\.sleep")
 SHOWN_CHARS = 30_000
 ISOLATED = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 QUICK_OF_CLUSTERS = re.compile(r"\b(ApiContractIT|PartitionedAnswersIT)\b")
@@ -33,7 +38,7 @@ class Pool(Enum):
     """The value is the number of cores for each job that runs at once."""
 
     CLUSTERS = 4
-    SOCKETS = 10
+    TIMED = 8
     # These keep no time, so they get only the cycles that the others leave.
     COMPUTING = 3
 
@@ -71,12 +76,11 @@ def pom_value(module: Path, path: str) -> str:
     return next(value for value in found if value)
 
 
-def junit(module: Path, name: str, selection: list[str], options: list[str]) -> Job:
+def junit(module: Path, pool: Pool, name: str, selection: list[str], options: list[str]) -> Job:
     target = module / "target"
     class_path = [str(target / "test-classes"), str(target / "classes"), (target / "test.classpath").read_text()]
     jvm = pom_value(module, "./properties/test.jvm").replace("${test.heap}", pom_value(module, "./properties/test.heap"))
     jvm = jvm.replace("${project.version}", pom_value(ROOT, "./version"))
-    pool = POOLS.get(module.name, Pool.SOCKETS)
     if pool is Pool.CLUSTERS:
         options = [*options, f"-Dtessera.home={ROOT}"]
     return Job(f"{module.name}/{name}", pool, module, [
@@ -87,9 +91,10 @@ def junit(module: Path, name: str, selection: list[str], options: list[str]) -> 
         "--include-classname=.*", *selection])
 
 
-def jobs_of(module: Path, times: dict[str, float], options: list[str]) -> list[Job]:
+def jobs_of(module: Path, times: dict[str, float], options: list[str], may_bundle: bool) -> list[Job]:
     """A method that times.txt names is a job of its own, and its class's job has all the others."""
     jobs = []
+    short = []
     sources = module / "src" / "test" / "java"
     tests = [file for file in sorted(sources.rglob("*.java")) if re.search("(Test|IT)$", file.stem)]
     for file in tests:
@@ -97,18 +102,38 @@ def jobs_of(module: Path, times: dict[str, float], options: list[str]) -> list[J
         if re.search(rf"^(public )?abstract class {file.stem}\b", text, re.MULTILINE):
             continue
         select = ["--select-class", ".".join(file.relative_to(sources).with_suffix("").parts)]
+        pool = POOLS.get(module.name, Pool.TIMED)
+        if pool is Pool.COMPUTING and KEEPS_TIME.search(text):
+            pool = Pool.TIMED
         prefix = f"{module.name}/{file.stem}#"
         apart = [name.removeprefix(prefix) for name in times if name.startswith(prefix)]
         apart = [method for method in apart if f" {method}(" in text]
-        jobs += [junit(module, f"{file.stem}#{method}", [*select, f"--include-methodname=.*#{method}"], options)
+        jobs += [junit(module, pool, f"{file.stem}#{method}", [*select, f"--include-methodname=.*#{method}"], options)
                  for method in apart]
-        jobs.append(junit(module, file.stem, [*select, *(f"--exclude-methodname=.*#{each}" for each in apart)], options))
+        if may_bundle and pool is Pool.COMPUTING and not apart and f"{module.name}/{file.stem}" not in times:
+            short.append(select)
+        else:
+            others = [f"--exclude-methodname=.*#{method}" for method in apart]
+            jobs.append(junit(module, pool, file.stem, [*select, *others], options))
         # The answers must be the same with AVX2's vectors and with Arm's.
         if '@Tag("vectors")' in text:
-            jobs += [junit(module, f"{file.stem}-{bits}-bits", [*select, "--include-tag=vectors"],
+            jobs += [junit(module, pool, f"{file.stem}-{bits}-bits", [*select, "--include-tag=vectors"],
                            [*options, f"-XX:MaxVectorSize={bits // 8}", f"-Dtessera.maxVectorBits={bits}"])
                      for bits in (256, 128)]
-    return jobs
+    bundles = ceil(len(short) / CLASSES_IN_A_BUNDLE)
+    return jobs + [junit(module, Pool.COMPUTING, f"bundle-{n + 1}", sum(short[n::bundles], []), options) for n in range(bundles)]
+
+
+def times_of(result: Result) -> dict[str, float]:
+    """A bundle gives those of its classes."""
+    module, is_bundle, _ = result.name.partition("/bundle-")
+    if not is_bundle:
+        return {result.name: result.seconds}
+    times: defaultdict[str, float] = defaultdict(float)
+    for report in result.log.with_suffix("").glob("TEST-*.xml"):
+        for case in ElementTree.parse(report).iter("testcase"):
+            times[module + "/" + case.attrib["classname"].rpartition(".")[2].partition("$")[0]] += float(case.attrib["time"])
+    return times
 
 
 def run(job: Job) -> Result:
@@ -128,7 +153,8 @@ def run(job: Job) -> Result:
     is_failure = status != 0 or ("--select-class" in job.command and not counts)
     result = Result(job.name, time.monotonic() - start, is_failure, counts.get("successful", int(not is_failure)),
                     max(counts.get("failed", 0), is_failure), counts.get("skipped", 0) + counts.get("aborted", 0))
-    print(f"{result.seconds:6.0f} s  {'FAILED' if is_failure else 'passed'}  {job.name}\n", end="", flush=True)
+    within = "".join(f"{seconds:12.0f} s  {name}\n" for name, seconds in times_of(result).items() if name != job.name)
+    print(f"{result.seconds:6.0f} s  {'FAILED' if is_failure else 'passed'}  {job.name}\n{within}", end="", flush=True)
     return result
 
 
@@ -140,7 +166,7 @@ def main() -> int:
     times = {name: float(seconds) for seconds, name in
              (line.split() for line in TIMES.read_text().splitlines() if not line.startswith("#"))}
     options = ["-Dtessera.quick=true"] if arguments.quick else []
-    jobs = [job for pom in sorted(ROOT.glob("*/pom.xml")) for job in jobs_of(pom.parent, times, options)]
+    jobs = [job for pom in sorted(ROOT.glob("*/pom.xml")) for job in jobs_of(pom.parent, times, options, not arguments.only)]
     jobs.append(Job("known-issues", Pool.CLUSTERS, ROOT, ["nice", "known-issues/run"]))
     jobs.append(Job("models", Pool.COMPUTING, ROOT, ["nice", "experiments/followers/check"]))
     if len({job.name for job in jobs}) < len(jobs):
@@ -155,8 +181,8 @@ def main() -> int:
     start = time.monotonic()
     workers = {pool: ThreadPoolExecutor(max(1, CORES // pool.value)) for pool in Pool}
     results = [started.result() for started in [workers[job.pool].submit(run, job) for job in jobs]]
-    (LOGS / "times.txt").write_text("".join(
-        f"{result.seconds:.0f} {result.name}\n" for result in sorted(results, key=lambda result: -result.seconds)))
+    took = sorted(((seconds, name) for result in results for name, seconds in times_of(result).items()), reverse=True)
+    (LOGS / "times.txt").write_text("".join(f"{seconds:.0f} {name}\n" for seconds, name in took))
     for result in results:
         if result.is_failure or result.name == "known-issues":
             print(f"\n==== {result.name}, the end of {result.log}\n{result.log.read_text(errors='replace')[-SHOWN_CHARS:]}")
