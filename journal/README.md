@@ -225,6 +225,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 
 ## Reports of runs
 
+- [An independent check of the upgrade to 0.6.0](runs/upgrade-check-0.6.0.md)
 - [400M listings on separate machines](runs/four-hundred-million.md)
 - [38M listings in four partitions, on one machine](runs/partitions-on-one-machine.md)
 - [What the fixes cost in speed, from 0.3.0 to 0.5.0](runs/cost-of-the-fixes.md)
