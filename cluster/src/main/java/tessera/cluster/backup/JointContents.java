@@ -45,7 +45,7 @@ record JointContents(List<Contents> groups) {
             : new BestEffort(own.rounds(), own.schemas(), alignment().firstTornSeq()));
   }
 
-  /** Their keys are copies, which are taken only if the primary's group has lost some. */
+  /** Their keys are copies, which are taken only if the primary's group lacks some. */
   private List<Image> partitionImages() {
     List<Integer> withLostKeys =
         isBestEffort()

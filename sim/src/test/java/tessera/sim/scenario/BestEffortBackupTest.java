@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -223,6 +224,32 @@ class BestEffortBackupTest extends PartitionScenario {
     cluster.runFor(A_WHILE);
 
     assertRestoresKeys(beginAt(p), 1, Map.of("sale", sale));
+  }
+
+  @Test
+  void aBatchKeepsItsKeyThoughThePrimaryWentOnWithoutIt() throws Exception {
+    start();
+    List<Machine> all = cluster.machines();
+    List<Machine> partitions =
+        Stream.concat(groupOf(A).machines().stream(), groupOf(B).machines().stream()).toList();
+    var _ = imagesOf(cluster.primaryGroup());
+    var oldDisks = all.stream().map(Machine::backup).toList();
+    var _ = saveUnder("sale", put(A, 5));
+    cluster.runFor(A_MOMENT);
+    var trueDisks = partitions.stream().map(Machine::backup).toList();
+    restartOn(all, oldDisks);
+    cluster.awaitHealthy();
+    save(put(B, 1));
+    restartOn(partitions, trueDisks);
+    cluster.runFor(A_WHILE);
+
+    Started backup = beginAt(p);
+
+    assertThat(askRestored(backup, 1, List.of((it, done) -> it.settle("sale", done))))
+        .as("the answer under a key that only the partitions have")
+        .singleElement()
+        .extracting("code")
+        .isEqualTo(Refusal.Code.WRITE_LOST);
   }
 
   @Test

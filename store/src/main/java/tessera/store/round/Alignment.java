@@ -51,13 +51,12 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
   }
 
   /**
-   * The partitions that between them have the keys which the primary's group lacks. One would do,
-   * but it may have had no room for some, and a partition with rounds of its own has their keys.
+   * The partitions that between them have the keys which the primary's group lacks. If that is
+   * behind, the furthest would do, but it may have had no room for some. A partition with rounds of
+   * its own has their keys, even if the primary's group is the furthest.
    */
   public List<GroupId> withLostKeys() {
-    if (withLosses().stream().noneMatch(GroupId::ordersWrites)) {
-      return List.of();
-    }
+    int copies = withLosses().stream().anyMatch(GroupId::ordersWrites) ? 2 : 0;
     List<GroupId> furthestFirst =
         histories.keySet().stream()
             .filter(GroupId::holdsListings)
@@ -65,7 +64,7 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
             .toList();
     RoundHistory best = of(furthest());
     return furthestFirst.stream()
-        .filter(group -> furthestFirst.indexOf(group) < 2 || !best.has(of(group).end()))
+        .filter(group -> furthestFirst.indexOf(group) < copies || !best.has(of(group).end()))
         .toList();
   }
 
