@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,10 +19,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.schema.Schema;
 import tessera.store.config.Tuning;
+import tessera.store.id.SourceOffset;
+import tessera.store.id.SourceOffsets;
+import tessera.store.log.Log;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
 
 /** What many small commits cost while nothing is reclaimed, as under a slow export. */
 class KeptHeapTest {
@@ -60,6 +66,34 @@ class KeptHeapTest {
     assertThat(liveHeapBytes() - beforeBytes).as("after a restart").isLessThan(LIMIT_BYTES * 5 / 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, SourceOffsets.MAX_LOGS})
+  void offsetsTakeNoMoreThanThatAndTheCacheOfRecords(int logsPerRequest) {
+    rig.lead();
+    raiseOffsets(SourceOffsets.MAX_LOGS, 1);
+    long beforeBytes = liveHeapBytes();
+    try (Snapshot _ = rig.store.snapshots().newest()) {
+      for (int offset = 2; offset < 900; offset++) {
+        raiseOffsets(logsPerRequest, offset);
+      }
+
+      assertThat(liveHeapBytes() - beforeBytes)
+          .isLessThan(LIMIT_BYTES * 5 / 4 + Log.MAX_CACHED_BYTES);
+    }
+  }
+
+  @Test
+  void offsetsThatSnapshotsShareCostThemNothing() {
+    rig.lead();
+    raiseOffsets(SourceOffsets.MAX_LOGS, 1);
+    try (Snapshot export = rig.store.snapshots().newest()) {
+      List<Long> seqs = IntStream.range(0, 200).mapToObj(n -> rig.save(put("k", n)).seq()).toList();
+
+      assertThat(export.isRevoked()).isFalse();
+      assertThat(seqs).allSatisfy(seq -> assertThat(rig.stockAt(seq)).containsKey("k"));
+    }
+  }
+
   @Test
   void evenASnapshotThatIsBeingReadGoesOnceTheRecordsAfterItAreTooMany() {
     rig.tuning = Tuning.DEFAULT.withSnapshotHeapBytes(200 << 10);
@@ -90,6 +124,15 @@ class KeptHeapTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(32 << 10);
     rig.loop.settle();
     assertThat(answers).containsExactly(Optional.empty(), Optional.empty());
+  }
+
+  private void raiseOffsets(int logs, long offset) {
+    List<SourceOffset> reached =
+        IntStream.range(0, logs).mapToObj(log -> new SourceOffset(log, offset, 0)).toList();
+    var outcome = new CompletableFuture<WriteOutcome>();
+    rig.writer.raiseOffsets(new SourceOffsets(reached), outcome::complete);
+    rig.loop.settle();
+    assertThat(outcome.getNow(null)).isInstanceOf(WriteOutcome.Raised.class);
   }
 
   private void saveSingles(int count) {

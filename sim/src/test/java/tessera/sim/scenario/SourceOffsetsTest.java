@@ -6,6 +6,7 @@ import static tessera.sim.cluster.Cluster.around;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,32 @@ class SourceOffsetsTest extends PartitionScenario {
     s2.restart();
 
     assertThat(((Refused) cluster.await(raise(s1, REACHED))).code().retryable()).isTrue();
+  }
+
+  @Test
+  void theyDoNotTakeTheLastRoomOfADiskThatTakesOnlyDeletes() {
+    start(3);
+    save(put(A, 1), put(B, 1));
+    for (int freeBytes = 256 << 10; takesAKeyThatFreesNothing(freeBytes); freeBytes -= 1 << 10) {
+      p.disk().fill(freeBytes);
+      cluster.runFor(ofSeconds(1));
+    }
+    assertGives(s1, REACHED, REACHED);
+
+    var many =
+        new SourceOffsets(
+            LongStream.range(0, 100).mapToObj(log -> new SourceOffset(log, 1, 1)).toList());
+    for (int i = 0; i < 500; i++) {
+      var _ = cluster.await(p.call(service -> service.raiseOffsets(many)));
+    }
+    assertThat(cluster.await(write("{'delete':{'id':'%s'}}".formatted(A))))
+        .as("a delete after a flood of offsets")
+        .isInstanceOf(WriteOutcome.Saved.class);
+  }
+
+  private boolean takesAKeyThatFreesNothing(int number) {
+    return cluster.await(writeUnder("probe" + number, "{'delete':{'id':'absent'}}"))
+        instanceof WriteOutcome.Saved;
   }
 
   private void assertGives(Machine asked, SourceOffset sent, SourceOffset expected) {

@@ -132,10 +132,10 @@ public final class Log {
     }
     advanceTo(record);
     cache.put(record.id().position(), record);
-    cachedBytes += record.bytes().length;
+    cachedBytes += record.heapBytes();
     while (cache.size() > MAX_CACHED_RECORDS
         || (cachedBytes > MAX_CACHED_BYTES && cache.size() > 1)) {
-      cachedBytes -= cache.pollFirstEntry().getValue().bytes().length;
+      cachedBytes -= cache.pollFirstEntry().getValue().heapBytes();
     }
   }
 

@@ -17,6 +17,7 @@ import tessera.store.file.ValueLayouts;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.id.SourceOffsets;
 import tessera.store.part.Blob;
 import tessera.store.part.Part;
 
@@ -34,6 +35,8 @@ public final class LogRecord {
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
   static final int MAGIC = 0x43525354; // "TSRC"
+
+  private static final long HEAP_BYTES_PER_OFFSET = 48;
 
   private final byte[] bytes;
   private final LogId id;
@@ -157,6 +160,12 @@ public final class LogRecord {
   /** The checksum of all but its trailer. */
   int checksum() {
     return ValueLayouts.wrap(bytes).getInt(bytes.length - TRAILER_BYTES);
+  }
+
+  /** Its bytes, and its offsets, which take up to fifteen times theirs once they are decoded. */
+  long heapBytes() {
+    int offsets = edit instanceof Edit.Offsets(SourceOffsets reached) ? reached.all().size() : 0;
+    return bytes.length + HEAP_BYTES_PER_OFFSET * offsets;
   }
 
   /** A copy of one of its inline parts. */

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import tessera.index.schema.Schema;
 import tessera.index.write.RowSegments;
+import tessera.store.id.SourceOffsets;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
@@ -21,7 +23,8 @@ final class RetainedParts {
   // These are a little above what was measured, and KeptHeapTest holds them to that.
   private static final long STATE_BYTES = 400;
   private static final long STATE_BYTES_PER_PART = 48;
-  private static final long STATE_BYTES_PER_OFFSET = 48;
+  private static final long TABLE_BYTES_PER_OFFSET = 5;
+  private static final long OFFSET_BYTES = 64;
   private static final long PART_BYTES = 400;
   private static final long SEGMENT_BYTES = 1_400;
   private static final long SEGMENT_BYTES_PER_FIELD = 180;
@@ -39,19 +42,18 @@ final class RetainedParts {
   }
 
   private final Map<PartId, Shared> parts = new LinkedHashMap<>();
-  private final IdentityHashMap<Manifest.Settings, Integer> statesOfSettings =
-      new IdentityHashMap<>();
+
+  /** How many states or tables refer to each of the other things that they may share. */
+  private final IdentityHashMap<Object, Integer> holders = new IdentityHashMap<>();
+
   private long heapBytes;
   private long newestHeapBytes;
 
   /** Counts in the newest state. */
   void add(Manifest manifest) {
     List<StoredPart> used = manifest.parts();
-    heapBytes += ownBytes(manifest, used);
-    if (statesOfSettings.merge(manifest.settings(), 1, Integer::sum) == 1) {
-      heapBytes += settingsBytes(manifest);
-    }
-    newestHeapBytes = ownBytes(manifest, used) + settingsBytes(manifest);
+    heapBytes += ownBytes(used) + sharedBytes(manifest, this::hold);
+    newestHeapBytes = ownBytes(used) + sharedBytes(manifest, _ -> true);
     for (StoredPart part : used) {
       Shared shared =
           parts.computeIfAbsent(part.id(), _ -> new Shared(part, partBytes(part, manifest)));
@@ -62,11 +64,7 @@ final class RetainedParts {
 
   void remove(Manifest manifest) {
     List<StoredPart> used = manifest.parts();
-    heapBytes -= ownBytes(manifest, used);
-    if (statesOfSettings.merge(manifest.settings(), -1, Integer::sum) == 0) {
-      statesOfSettings.remove(manifest.settings());
-      heapBytes -= settingsBytes(manifest);
-    }
+    heapBytes -= ownBytes(used) + sharedBytes(manifest, this::release);
     for (StoredPart part : used) {
       Shared shared = Objects.requireNonNull(parts.get(part.id()));
       if (--shared.states == 0) {
@@ -89,14 +87,34 @@ final class RetainedParts {
     return Optional.ofNullable(parts.get(id)).map(shared -> shared.part);
   }
 
-  /** It shares its earlier rounds with the states before it. */
-  private static long ownBytes(Manifest manifest, List<StoredPart> used) {
+  private static long ownBytes(List<StoredPart> used) {
+    return STATE_BYTES + STATE_BYTES_PER_PART * used.size();
+  }
+
+  /** Of those that count. Its earlier rounds were counted with the states before it. */
+  private static long sharedBytes(Manifest manifest, Predicate<Object> counts) {
+    long bytes =
+        counts.test(Objects.requireNonNull(manifest.settings())) ? settingsBytes(manifest) : 0;
     List<Round> rounds = manifest.log().untrimmed();
-    long keysBytes = rounds.isEmpty() ? 0 : rounds.getLast().keysBytes();
-    return STATE_BYTES
-        + STATE_BYTES_PER_PART * used.size()
-        + keysBytes
-        + STATE_BYTES_PER_OFFSET * manifest.log().offsets().all().size();
+    if (!rounds.isEmpty() && counts.test(rounds.getLast())) {
+      bytes += rounds.getLast().keysBytes();
+    }
+    SourceOffsets table = manifest.log().offsets();
+    if (counts.test(table)) {
+      bytes += TABLE_BYTES_PER_OFFSET * table.all().size();
+      bytes += OFFSET_BYTES * table.all().stream().filter(counts).count();
+    }
+    return bytes;
+  }
+
+  /** Returns whether it is the first to hold it. */
+  private boolean hold(Object shared) {
+    return holders.merge(shared, 1, Integer::sum) == 1;
+  }
+
+  /** Returns whether it was the last. */
+  private boolean release(Object shared) {
+    return holders.merge(shared, -1, (count, _) -> count == 1 ? null : count - 1) == null;
   }
 
   /** An open segment has an object for each column, however few its listings. */

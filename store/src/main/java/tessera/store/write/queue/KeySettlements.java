@@ -44,9 +44,6 @@ public final class KeySettlements {
       new WriteOutcome.Refused(
           OVERLOADED, "the primary has too little memory free for this key's answer; ask again");
 
-  /** Refusals may take one part in so many of the room that a full disk keeps for deletes. */
-  private static final int MARGIN_SHARE = 8;
-
   /** A request, which is charged for its key's receipt until it has its answer. */
   private static final class Queued implements ListPolicy {
     final IdempotencyKey key;
@@ -81,7 +78,7 @@ public final class KeySettlements {
   private final Function<IdempotencyKey, OptionalLong> keptMillis;
   private final Runnable advance;
   private final List<Queued> queued = new ArrayList<>();
-  private long bytesOnFullDisk;
+  private final MarginShare margin;
 
   /**
    * @param keptMillis for how long no batch under a refused key can have been given up, if briefly
@@ -97,6 +94,7 @@ public final class KeySettlements {
     this.advance = advance;
     this.context = context;
     this.tail = tail;
+    this.margin = new MarginShare(context.space());
     this.waiters = new CommitWaiters(context, tail, clusterId);
   }
 
@@ -181,12 +179,8 @@ public final class KeySettlements {
     }
   }
 
-  /** A client may have to settle a key before it can send the deletes that free a full disk. */
   private void append(byte[] run, long servedMillis) {
-    bytesOnFullDisk = context.space().isDownToHeadroom() ? bytesOnFullDisk + run.length : 0;
-    if (bytesOnFullDisk > context.space().marginBytes() / MARGIN_SHARE) {
-      throw new DiskFullException("the log");
-    }
+    margin.take(run.length);
     long seq = tail.staged().seq();
     Optional<Part> keys = Optional.of(Part.inline(tail.newPartId(PartId.Kind.KEYS), run));
     tail.appendIntoMargin(

@@ -11,6 +11,7 @@ import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.id.SourceOffsets;
 import tessera.store.log.Edit;
+import tessera.store.log.EditCodec;
 import tessera.store.manifest.LogTail;
 import tessera.store.write.WriteOutcome;
 
@@ -19,14 +20,19 @@ import tessera.store.write.WriteOutcome;
  * a request that raises nothing gets a record, so that a deposed primary answers none.
  */
 public final class OffsetWriter {
+  /** About what a record and its frame add to an edit. */
+  private static final int RECORD_BYTES = 48;
+
   private final StoreContext context;
   private final LogTail tail;
   private final CommitWaiters waiters;
+  private final MarginShare margin;
 
   public OffsetWriter(StoreContext context, LogTail tail, long clusterId) {
     this.context = context;
     this.tail = tail;
     this.waiters = new CommitWaiters(context, tail, clusterId);
+    this.margin = new MarginShare(context.space());
   }
 
   public void raise(SourceOffsets reached, Consumer<WriteOutcome> done) {
@@ -39,7 +45,9 @@ public final class OffsetWriter {
       refuse(OVERLOADED.because("the standbys are behind"), done);
     } else {
       try {
-        tail.append(new Edit.Offsets(reached), List.of());
+        var edit = new Edit.Offsets(reached);
+        margin.take(RECORD_BYTES + EditCodec.toBytes(edit).length);
+        tail.appendIntoMargin(edit, List.of());
         waiters.add(new WriteOutcome.Raised(tail.staged().log().offsets().ofLogsIn(reached)), done);
       } catch (DiskFullException full) {
         refuse(UNAVAILABLE.because("the primary's disk is full"), done);
