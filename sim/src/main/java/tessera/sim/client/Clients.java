@@ -46,7 +46,7 @@ public final class Clients {
   /** For a cluster that is on this release's formats, and will stay on them. */
   public void allowDependentLines() {
     market.allowDependentLines();
-    market.batches.withRestores();
+    market.batches.withRestores().withRestoredFilters();
     if (market.dice.chance(0.5)) {
       raiseFloorSoon();
     }
