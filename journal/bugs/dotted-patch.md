@@ -34,4 +34,4 @@ such a member that is held for a deleted listing comes back from an export as th
 
 `AttributeWritesTest`: 22 of its first 29 cases failed before. `AttributeVersionsTest` compares random feeds with the oracle, which models attributes by itself.
 Of its first 54 seeds two failed, on a restored `{}` beside the version of a removed attribute. The product kept the listing as it was given, which is right, and the oracle's
-"put, then patches" dropped the empty object. The generator no longer makes that line.
+"put, then patches" dropped the empty object. The generator was first made to avoid that line. But a put without a version leaves just such a listing, and an export has it, so the line is back and the oracle is mended.

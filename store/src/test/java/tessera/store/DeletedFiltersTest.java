@@ -97,6 +97,11 @@ class DeletedFiltersTest {
           {'id':7}                                               | true
           {'id':{'exists':true}}                                 | true
           {'$or':[{'price':{'lt':1}},{'$and':[{'product':'p'}]}]} | true
+          {'tags':{'all':['y','x']}}                             | true
+          {'tags':{'all':['x','z']}}                             | false
+          {'tags':{'all':[]}}                                    | false
+          {'$and':[{'tags':'x'},{'tags':['y','z']}],'gift':true} | true
+          {'$and':[{'stock':3},{'stock':4}]}                     | false
           {'product':'p','stock':{'gt':0}}                       | false
           {'product':'p','$not':{'seller':'s'}}                  | false
           """)
@@ -207,6 +212,14 @@ class DeletedFiltersTest {
     assertThat(ids()).containsExactlyInAnyOrder("before", "after");
   }
 
+  @Test
+  void aFilterWithSeveralValuesOfAFieldIsRestored() {
+    save("{'restore_filter':{'stock':1,'tags':{'all':['x','y']}},'version':3}");
+
+    assertThat(save("{'put':{'id':'x','tags':['y','x'],'stock':1},'version':2}").stale())
+        .containsExactly("x");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -225,17 +238,72 @@ class DeletedFiltersTest {
   }
 
   @Test
-  void tooManyCombinationsOrSetsOfFieldsAreRefused() {
-    String values = IntStream.range(0, 101).mapToObj(n -> "'" + n + "'").collect(joining(","));
-    String wide = "{'delete_where':{'product':[%s],'tags':[%<s]},'version':1}".formatted(values);
-    assertThat(((Refused) write(wide)).code()).isEqualTo(Refusal.Code.TOO_LARGE);
+  void aDeleteKeepsOutOnlyWhatItsIfAllows() {
+    String delete = "{'delete_where':{'product':'%s'},'if':%s,'version':9}";
+    String put = "{'put':{'id':'%s-%s','product':'%1$s','seller':'%2$s','stock':1},'version':1}\n";
+    save(delete.formatted("p", "{'seller':'own'}"));
+    save(delete.formatted("q", "{'stock':{'lt':1}}"));
 
-    String line = "{'delete_where':{'specs.n%d':'x'},'version':%d}";
-    IntStream.range(0, 256).forEach(n -> save(line.formatted(n, n)));
-    assertThat(((Refused) write(line.formatted(256, 256))).code())
+    save(put.formatted("p", "own") + put.formatted("p", "other") + put.formatted("q", "own"));
+
+    assertThat(ids()).containsExactlyInAnyOrder("p-other", "q-own");
+  }
+
+  @Test
+  void aBackfillDeletesNoListingThatTheFilterSpared() {
+    save("{'put':{'id':'x','stock':3},'version':1}");
+    save("{'delete_where':{'stock':0},'version':5}");
+    save("{'patch':{'id':'x'},'add':{'stock':-3}}");
+
+    Saved backfill = save("{'put':{'id':'x','stock':0,'gift':true},'version':1,'or_equal':true}");
+
+    assertThat(backfill.stale()).isEmpty();
+    assertThat(ids()).containsExactly("x");
+  }
+
+  @Test
+  void aPutWithLongListsIsJudgedLikeAnyOther() {
+    String put = "{'put':{'id':'%s','stock':1,'tags':%s,'category':%<s},'version':2}\n";
+    save("{'delete_where':{'tags':'450','category':'7'},'version':3}");
+
+    Saved saved = save(put.formatted("x", values(400)) + put.formatted("y", values(500)));
+
+    assertThat(saved.stale()).containsExactly("y");
+  }
+
+  @Test
+  void filtersMayNameAnyNumberOfAttributes() {
+    String put = "{'put':{'id':'%d','product':'p','specs.n%<d':'x','stock':1},'version':2}\n";
+    for (int n = 0; n < 300; n++) {
+      save("{'delete_where':{'product':'p','specs.n%d':'x'},'version':3}".formatted(n));
+    }
+
+    save(IntStream.range(0, 302).mapToObj(put::formatted).collect(joining()));
+
+    assertThat(ids()).containsExactlyInAnyOrder("300", "301");
+  }
+
+  @Test
+  void listsAreRefusedOnlyIfTooMuchWouldBeRemembered() {
+    String delete = "{'delete_where':{'$and':[{'product':%s,'tags':%<s}]%s},'version':3}";
+
+    assertThat(write(delete.formatted(values(200), ""))).isInstanceOf(Saved.class);
+    assertThat(write(delete.formatted(values(2000), ",'stock':{'lt':1}")))
+        .isInstanceOf(Saved.class);
+    assertThat(((Refused) write(delete.formatted(values(230), ""))).code())
         .isEqualTo(Refusal.Code.TOO_LARGE);
-    rig.raiseFloor(1);
-    save(line.formatted(256, 256));
+    assertThat(save("{'put':{'id':'x','product':'199','tags':'0'},'version':2}").stale())
+        .containsExactly("x");
+  }
+
+  @Test
+  void aBatchThatMeetsTooManyFiltersHalfwayIsRefused() {
+    save("{'delete_where':{'category':%s,'tags':'none'},'version':3}".formatted(values(1000)));
+    String put = "{'put':{'id':'%s','tags':%s,'category':%<s},'version':2}\n";
+
+    WriteOutcome outcome = write(put.formatted("x", values(900)) + put.formatted("y", values(900)));
+
+    assertThat(((Refused) outcome).detail()).contains("line 2: too many combinations");
   }
 
   @Test
@@ -262,6 +330,10 @@ class DeletedFiltersTest {
   private static String put(String product, String size, long version) {
     return "{'put':{'id':'%s-%s','product':'%1$s','stock':1},'version':%3$d}\n"
         .formatted(product, size, version);
+  }
+
+  private static String values(int count) {
+    return IntStream.range(0, count).mapToObj(n -> "'" + n + "'").collect(joining(",", "[", "]"));
   }
 
   private static String json(String quoted) {

@@ -79,6 +79,17 @@ public final class FieldVersions {
     return new FieldVersions(new Stamp(whole, null), newer);
   }
 
+  /** For {@link FilterRows}. Empty if the name has that version or a newer one. */
+  Optional<FieldVersions> raised(String name, long version) {
+    Newer own = newer.get(name);
+    if (own != null && own.stamp.version() >= version) {
+      return Optional.empty();
+    }
+    SortedMap<String, Newer> next = new TreeMap<>(newer);
+    next.put(name, new Newer(new Stamp(version, null), StoredMember.NONE));
+    return Optional.of(new FieldVersions(whole, next));
+  }
+
   Map<String, Long> versionsByName() {
     Map<String, Long> versions = new TreeMap<>();
     newer.forEach((name, field) -> versions.put(name, field.stamp.version()));

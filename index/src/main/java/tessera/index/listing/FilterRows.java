@@ -1,12 +1,10 @@
 package tessera.index.listing;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.index.Json;
 import tessera.index.schema.Schema;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The rows that remember the {@link ExactFilter}s by which listings were deleted, from log format
@@ -15,17 +13,19 @@ import tools.jackson.databind.JsonNode;
  * <ul>
  *   <li>A filter's row has one field, which is named by its JSON and has its newest version. Its
  *       {@code whole} is the newest that came by a delete, and not from an export.
- *   <li>The one row of <i>shapes</i> tells a put what to look up. It has a field for each list of
- *       names that some filter has, with the newest version of any such filter.
+ *   <li>Each beginning of a filter has a <i>branch</i>, the empty one too, so they make a trie. A
+ *       branch has a field for each {@link Step} from it, with the newest version that lies that
+ *       way.
  * </ul>
  */
 public final class FilterRows {
-  private FilterRows() {}
-
-  /** The id of the row of shapes. */
-  public static byte[] shapesKey() {
-    return new byte[] {ExactFilter.KEY_MARK};
+  /** By a value of this {@linkplain ExactValue#group group}, to a filter or to another branch. */
+  public record Step(String group, boolean isLast, long newest) {
+    private static final char LAST = '=';
+    private static final char NOT_LAST = '+';
   }
+
+  private FilterRows() {}
 
   /** A filter's row after a delete, or after an export's line has been restored. */
   public static FieldVersions after(
@@ -35,27 +35,25 @@ public final class FilterRows {
         Map.of(filter.toString(), Math.max(row.newest(), version)));
   }
 
-  /** Empty for the row of shapes, and for a filter that this schema no longer takes. */
+  /** Empty for a branch, and for a filter that this schema no longer takes. */
   public static Optional<ExactFilter> filterOf(FieldVersions row, Schema schema) {
     return row.versionsByName().keySet().stream()
-        .map(Json.MAPPER::readTree)
-        .filter(JsonNode::isObject)
-        .flatMap(filter -> ExactFilter.allIn(filter, schema).stream())
+        .filter(name -> name.startsWith("{"))
+        .flatMap(json -> ExactAlternatives.in(List.of(Json.MAPPER.readTree(json)), schema).stream())
         .findAny();
   }
 
-  public static Map<List<String>, Long> shapesIn(FieldVersions row) {
-    Map<List<String>, Long> shapes = new HashMap<>();
-    row.versionsByName()
-        .forEach(
-            (names, newest) ->
-                shapes.put(List.of(Json.MAPPER.readValue(names, String[].class)), newest));
-    return shapes;
+  public static List<Step> stepsFrom(FieldVersions branch) {
+    return branch.versionsByName().entrySet().stream()
+        .map(
+            it ->
+                new Step(
+                    it.getKey().substring(1), it.getKey().charAt(0) == Step.LAST, it.getValue()))
+        .toList();
   }
 
-  public static FieldVersions ofShapes(Map<List<String>, Long> shapes) {
-    Map<String, Long> byName = new HashMap<>();
-    shapes.forEach((names, newest) -> byName.put(Json.MAPPER.writeValueAsString(names), newest));
-    return FieldVersions.ofNames(Operation.UNVERSIONED, byName);
+  /** Empty if the branch has the step already, with that version or a newer one. */
+  public static Optional<FieldVersions> with(FieldVersions branch, Step step) {
+    return branch.raised((step.isLast ? Step.LAST : Step.NOT_LAST) + step.group, step.newest);
   }
 }

@@ -214,7 +214,7 @@ final class LineReader implements AutoCloseable {
       throw INVALID_REQUEST.because("\"restore_filter\" needs a \"version\", and nothing else");
     }
     JsonNode given = Json.read(Objects.requireNonNull(where));
-    List<ExactFilter> filters = ExactFilter.allIn(given, schema);
+    List<ExactFilter> filters = ExactAlternatives.in(List.of(given), schema);
     if (filters.size() != 1 || !Json.MAPPER.readTree(filters.getFirst().toString()).equals(given)) {
       throw INVALID_REQUEST.because(
           "restore_filter: must give one value for each of some ids, keywords, attributes, integers or booleans, as an export does");

@@ -80,7 +80,7 @@ record LineTarget(@Nullable BytesRef id, boolean deletes, boolean patches) {
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         if (parser.nextToken() == JsonToken.START_OBJECT && LineReader.VERBS.contains(name)) {
           if (name.equals(LineReader.RESTORE_FILTER)) {
-            return new LineTarget(new BytesRef(FilterRows.shapesKey()), false, false);
+            return new LineTarget(new BytesRef(ExactFilter.ALL.key()), false, false);
           }
           boolean deletes = name.startsWith("delete");
           boolean patches = name.startsWith("patch");

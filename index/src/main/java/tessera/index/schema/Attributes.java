@@ -3,6 +3,7 @@ package tessera.index.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
@@ -60,6 +61,21 @@ public final class Attributes {
     both[before.length] = SEPARATOR;
     System.arraycopy(after, 0, both, before.length + 1, after.length);
     return new BytesRef(both);
+  }
+
+  /** What a {@link #keyword} was made of. Empty for that of a {@link #presence}. */
+  public static Optional<Map.Entry<String, String>> nameAndValueIn(BytesRef keyword) {
+    int end = keyword.offset + keyword.length;
+    int at = keyword.offset;
+    while (keyword.bytes[at] != SEPARATOR) {
+      at++;
+    }
+    return at == keyword.offset
+        ? Optional.empty()
+        : Optional.of(
+            Map.entry(
+                new String(keyword.bytes, keyword.offset, at - keyword.offset, UTF_8),
+                new String(keyword.bytes, at + 1, end - at - 1, UTF_8)));
   }
 
   /** The keyword that a listing has if the attribute has any value. */

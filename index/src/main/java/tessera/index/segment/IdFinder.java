@@ -22,17 +22,23 @@ public final class IdFinder {
   private final int[] docs;
 
   // For the ids of a chunk that are not yet found: which they are, and their hashes.
-  private final int[] sought = new int[CHUNK];
-  private final int[] hashes = new int[CHUNK];
-  private final long[] bounds = new long[CHUNK];
+  private final int[] sought;
+  private final int[] hashes;
+  private final long[] bounds;
 
   // For those of them that one segment may hold: where they are in those arrays, and their slots.
-  private final int[] candidates = new int[CHUNK];
-  private final int[] slots = new int[CHUNK];
+  private final int[] candidates;
+  private final int[] slots;
 
   /** It is quickest with the largest segments first. */
   public IdFinder(List<LiveSegment> within, List<byte[]> ids) {
     this.ids = ids;
+    int chunk = Math.min(CHUNK, ids.size());
+    sought = new int[chunk];
+    hashes = new int[chunk];
+    bounds = new long[chunk];
+    candidates = new int[chunk];
+    slots = new int[chunk];
     segments = new int[ids.size()];
     docs = new int[ids.size()];
     Arrays.fill(segments, NOWHERE);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.ExactFilter;
+import tessera.index.listing.ExactValue;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
 import tessera.index.listing.Origin;
@@ -126,7 +127,10 @@ final class BatchReader {
       requireAtMost(selectingLines, MAX_SELECTING_LINES, "of delete_where and patch_where");
       otherBytes += LINE_BYTES + (long) FILTER_VALUE_BYTES * rule.valueCount();
       for (ExactFilter filter : rule.filters()) {
-        otherBytes += 2L * LINE_BYTES + PATCH_COPIES * filter.chars();
+        otherBytes += LINE_BYTES;
+        for (ExactValue value : filter.values()) {
+          otherBytes += LINE_BYTES + PATCH_COPIES * value.chars();
+        }
       }
     }
     Origin origin = plain.origin();

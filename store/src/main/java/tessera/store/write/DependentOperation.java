@@ -8,6 +8,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.listing.ExactAlternatives;
 import tessera.index.listing.ExactFilter;
 import tessera.index.listing.FieldVersions;
 import tessera.index.listing.FilterRows;
@@ -56,7 +57,8 @@ public record DependentOperation(
   }
 
   int valueCount() {
-    return Math.max(where == null ? 0 : where.valueCount(), filters.size())
+    int remembered = filters.stream().mapToInt(it -> Math.max(1, it.values().size())).sum();
+    return Math.max(where == null ? 0 : where.valueCount(), remembered)
         + (precondition == null ? 0 : precondition.valueCount());
   }
 
@@ -100,12 +102,19 @@ public record DependentOperation(
       return List.of(FilterRows.filterOf(row, schema).orElseThrow());
     }
     byte[] where = operation.where();
+    if (where == null
+        || !(operation.plain() instanceof Operation.Delete)
+        || (operation.version() == Operation.UNVERSIONED && !operation.forgets())) {
+      return List.of();
+    }
+    // Only a listing for which the "if" holds could have been deleted.
+    byte[] precondition = operation.precondition();
     try {
-      return where != null
-              && operation.plain() instanceof Operation.Delete
-              && (operation.version() != Operation.UNVERSIONED || operation.forgets())
-          ? ExactFilter.allIn(Json.read(where), schema)
-          : List.of();
+      return ExactAlternatives.in(
+          precondition == null
+              ? List.of(Json.read(where))
+              : List.of(Json.read(where), Json.read(precondition)),
+          schema);
     } catch (Refusal refusal) {
       throw refusal.at("delete_where");
     }

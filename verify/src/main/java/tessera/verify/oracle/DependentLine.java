@@ -28,6 +28,14 @@ record DependentLine(ObjectNode json, Schema schema) {
     return json.optional("delete_where").or(() -> json.optional("patch_where"));
   }
 
+  /** What holds for each listing that a line with a filter changes. */
+  JsonNode whereAndIf() {
+    ObjectNode both = Json.object();
+    both.putArray("$and").add(where().orElseThrow());
+    json.optional("if").ifPresent(both.withArrayProperty("$and")::add);
+    return both;
+  }
+
   boolean admits(@Nullable Item listing) {
     Filters filters = Filters.ofWrite(schema);
     JsonNode filter = json.path("if");

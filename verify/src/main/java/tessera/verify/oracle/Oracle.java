@@ -292,8 +292,10 @@ public final class Oracle {
       if (dependent == null || dependent.where().isEmpty()) {
         isRefused |= !canBeJudged(line);
         noteIfMissing(line);
+        Stamps stamps = stampsById.get(id);
+        boolean isBackfill = stamps != null && stamps.tiesWith(line.version);
         if (!runPlain(dependent == null ? line : resolve(dependent, id))
-            || deleteIfFiltered(line, /* isRestore= */ false)) {
+            || (!isBackfill && deleteIfFiltered(line, /* isRestore= */ false))) {
           stale.add(id);
         }
         return;
@@ -305,10 +307,10 @@ public final class Oracle {
       selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
       matched.add(selected.size());
       if (line.forgets) {
-        filters.forget(request.get("filter"), schemaAt(seq));
+        filters.forget(dependent.whereAndIf(), schemaAt(seq));
       } else if (line.verb.equals("delete") && seq >= firstSeqThatRemembersFilters) {
         line.version.ifPresent(
-            version -> filters.remember(request.get("filter"), version, false, schemaAt(seq)));
+            version -> filters.remember(dependent.whereAndIf(), version, false, schemaAt(seq)));
       }
     }
 
@@ -375,8 +377,13 @@ public final class Oracle {
       if (canBeJudged(line)) {
         boolean isFirstNewer = !line.steps.isEmpty() && runPlain(line.steps.getFirst());
         isNewer = isFirstNewer;
+        Item given = isFirstNewer && keepsNoField(line.steps.getFirst()) ? find(seq, id) : null;
         for (Line step : line.steps.stream().skip(1).toList()) {
           isNewer |= runPlain(step);
+        }
+        if (given != null) {
+          // Its patches are in it already. That of an attribute would take an empty object away.
+          addVersion(given, given);
         }
         isNewer &=
             !(isFirstNewer && deleteIfFiltered(line.steps.getFirst(), /* isRestore= */ true));
@@ -389,6 +396,15 @@ public final class Oracle {
       if (!isNewer || (!restore.isOfAbsentListing() && find(seq, id) == null)) {
         stale.add(id);
       }
+    }
+
+    /** Whether it is a put, which has been applied, and no patch has outlasted it. */
+    private boolean keepsNoField(Line step) {
+      return step.verb.equals("put")
+          && (step.version.isEmpty()
+              || Objects.requireNonNull(stampsById.get(step.members.id()))
+                  .notOlderThan(step.version.getAsLong())
+                  .isEmpty());
     }
 
     /** Returns false if it is stale. */

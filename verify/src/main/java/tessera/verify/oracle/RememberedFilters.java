@@ -3,8 +3,10 @@ package tessera.verify.oracle;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
@@ -20,7 +22,7 @@ final class RememberedFilters {
   /** One field's value in a filter. */
   record Wanted(String name, JsonNode value) {}
 
-  private final Map<Map<String, JsonNode>, Newest> filters = new HashMap<>();
+  private final Map<Set<Wanted>, Newest> filters = new HashMap<>();
 
   RememberedFilters copy() {
     RememberedFilters copy = new RememberedFilters();
@@ -29,7 +31,7 @@ final class RememberedFilters {
   }
 
   void remember(JsonNode filter, long version, boolean isRestored, Schema schema) {
-    for (Map<String, JsonNode> exact : alternatives(filter, schema)) {
+    for (Set<Wanted> exact : alternatives(filter, schema)) {
       filters.merge(
           exact,
           new Newest(version, isRestored ? -1 : version),
@@ -52,13 +54,12 @@ final class RememberedFilters {
             filter -> {
               long own = isRestore ? filter.getValue().ofDeletes : filter.getValue().ofAll;
               return own > version
-                  && filter.getKey().entrySet().stream()
-                      .allMatch(each -> had.test(new Wanted(each.getKey(), each.getValue()), own));
+                  && filter.getKey().stream().allMatch(each -> had.test(each, own));
             });
   }
 
-  private static List<Map<String, JsonNode>> alternatives(JsonNode filter, Schema schema) {
-    List<Map<String, JsonNode>> all = List.of(Map.of());
+  private static List<Set<Wanted>> alternatives(JsonNode filter, Schema schema) {
+    List<Set<Wanted>> all = List.of(Set.of());
     for (Map.Entry<String, JsonNode> entry : filter.properties()) {
       JsonNode wanted = entry.getValue();
       switch (entry.getKey()) {
@@ -74,13 +75,18 @@ final class RememberedFilters {
                     wanted.valueStream().flatMap(it -> alternatives(it, schema).stream()).toList());
         case "$not" -> all = List.of();
         case String name when name.equals("id") && wanted.path("exists").asBoolean(false) -> {}
+        case String name when !wanted.path("all").isEmpty() -> {
+          for (JsonNode value : wanted.path("all")) {
+            all = both(all, values(name, value, schema));
+          }
+        }
         case String name -> all = both(all, values(name, wanted, schema));
       }
     }
     return all;
   }
 
-  private static List<Map<String, JsonNode>> values(String name, JsonNode wanted, Schema schema) {
+  private static List<Set<Wanted>> values(String name, JsonNode wanted, Schema schema) {
     Field field = schema.field(name.split("\\.", 2)[0]).orElseThrow();
     return Json.values(wanted).stream()
         .filter(value -> !value.isObject())
@@ -96,20 +102,17 @@ final class RememberedFilters {
                   }
                   default -> Stream.<JsonNode>empty();
                 })
-        .map(value -> Map.of(name, value))
+        .map(value -> Set.of(new Wanted(name, value)))
         .toList();
   }
 
-  private static List<Map<String, JsonNode>> both(
-      List<Map<String, JsonNode>> some, List<Map<String, JsonNode>> others) {
-    List<Map<String, JsonNode>> joined = new ArrayList<>();
-    for (Map<String, JsonNode> one : some) {
-      for (Map<String, JsonNode> other : others) {
-        Map<String, JsonNode> all = new HashMap<>(one);
-        all.putAll(other);
-        if (all.entrySet().containsAll(one.entrySet())) {
-          joined.add(all);
-        }
+  private static List<Set<Wanted>> both(List<Set<Wanted>> some, List<Set<Wanted>> others) {
+    List<Set<Wanted>> joined = new ArrayList<>();
+    for (Set<Wanted> one : some) {
+      for (Set<Wanted> other : others) {
+        Set<Wanted> all = new HashSet<>(one);
+        all.addAll(other);
+        joined.add(all);
       }
     }
     return joined;

@@ -3,6 +3,7 @@ package tessera.verify.oracle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ final class Stamps {
 
   boolean hasOneForEveryField() {
     return ofEveryField >= 0;
+  }
+
+  /** Whether that is the version of its last put or delete. */
+  boolean tiesWith(OptionalLong version) {
+    return version.equals(OptionalLong.of(ofEveryField));
   }
 
   boolean areAllBelow(long floor) {

@@ -159,28 +159,53 @@ public final class RandomBatches {
     for (int i = 1; i < lineCount; i++) {
       ObjectNode listing = Json.object().set("id", values.idValue());
       fill(listing);
+      if (hasAttributes) {
+        listing.set("specs", attributes());
+      }
       lines.add(Json.object().set("put", listing.put("seller", seller)));
     }
     ObjectNode filter = Json.object().put("seller", seller);
     boolean isExported = mayRestoreFilters && values.oneIn(4);
-    if (!isExported && values.oneIn(4)) {
-      String field = values.pick(List.of("tags", "stock", "id"));
-      ObjectNode more =
-          Json.object()
-              .set(field, lines.isEmpty() ? null : lines.getFirst().path("put").get(field));
-      filter.setAll(more.hasNonNull(field) && isInSchema.test(more) ? more : Json.object());
+    ObjectNode delete = Json.object().set(isExported ? "restore_filter" : "delete_where", filter);
+    if (!isExported && !lines.isEmpty() && values.oneIn(3)) {
+      ObjectNode more = someValuesOf(lines.getFirst().path("put"));
+      if (!isInSchema.test(more)) {
+        more.removeAll();
+      }
+      if (mayBeRefused && values.oneIn(4)) {
+        delete.set("if", more);
+      } else {
+        filter.setAll(more);
+      }
     }
-    lines.add(
-        values.oneIn(4) ? 0 : lines.size(),
-        Json.object().set(isExported ? "restore_filter" : "delete_where", filter));
+    lines.add(values.oneIn(4) ? 0 : lines.size(), delete);
     boolean forgets = mayRestore && !isExported && values.oneIn(8);
     StringBuilder batch = new StringBuilder();
     for (ObjectNode line : lines) {
       boolean isUnversioned = forgets && !line.has("put");
+      if (mayWinTies && !isUnversioned && line.has("put") && values.oneIn(2)) {
+        line.put("or_equal", true);
+      }
       batch.append(isUnversioned ? line.put("forget", true) : line.put("version", version));
       batch.append('\n');
     }
     return batch.toString();
+  }
+
+  /** A filter of exact values that holds for the listing. */
+  private ObjectNode someValuesOf(JsonNode listing) {
+    ObjectNode filter = Json.object();
+    for (String field : List.of("tags", "stock", "id", "specs." + values.pick(ATTRIBUTES))) {
+      JsonNode value =
+          field.startsWith("specs.")
+              ? listing.path("specs").get(field.substring("specs.".length()))
+              : listing.get(field);
+      if (value != null && !value.isNull() && values.oneIn(2)) {
+        filter.set(
+            field, value.isArray() && values.oneIn(2) ? Json.object().set("all", value) : value);
+      }
+    }
+    return filter;
   }
 
   /** A batch that must be refused whole, although all its lines but one are valid. */
@@ -256,8 +281,6 @@ public final class RandomBatches {
       versions.withObjectProperty("fields").put(name, version());
       if (isAbsent) {
         versions.withObjectProperty("held").set(name, isWhole ? attributes() : attribute(true));
-      } else if (listing.path("specs").isEmpty()) {
-        listing.remove("specs"); // A patch of an attribute leaves no empty object.
       }
     }
     if (isAbsent) {

@@ -5,14 +5,18 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tessera.index.schema.Schema;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
 
 /** Late messages that replace a product, among other writes, leave what the oracle says. */
 class ReplacedProductsTest {
+  private static final Schema SCHEMA =
+      Schema.listings().with("{\"specs\": {\"type\": \"attributes\"}}");
+
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 16));
+    return LongStream.range(0, Long.getLong("seeds", 24));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -28,7 +32,10 @@ class ReplacedProductsTest {
     } else {
       batches.withOrEqual();
     }
-    try (Catalogue catalogue = new Catalogue(directory)) {
+    if (seed >= 16) {
+      batches.withAttributes();
+    }
+    try (Catalogue catalogue = new Catalogue(directory, SCHEMA, SCHEMA, Long.MAX_VALUE)) {
       Comparison comparison = new Comparison(catalogue.oracle);
       for (int i = 1; i <= 150; i++) {
         catalogue.apply(batches.batch(5));

@@ -46,10 +46,8 @@ import tessera.store.write.version.VersionTable.Found;
  * may have made the row after the delete's had gone.
  */
 public final class Versioning {
-  /** Some seconds' worth. A listing with lists in several of a filter's fields needs many. */
+  /** A second's worth or two. A put needs many only if many filters begin with its values. */
   private static final int MAX_FILTER_LOOK_UPS = 1_000_000;
-
-  private static final int MAX_FILTER_LOOK_UPS_AT_ONCE = 100_000;
 
   /** An entry that has changed, and its row's bytes. */
   private record Written(Entry entry, byte[] bytes) {}
@@ -264,7 +262,7 @@ public final class Versioning {
           restored == null
               ? judge(line, now, listing)
               : restore(line, FieldVersions.decode(new BytesRef(restored), schema), now, listing);
-      if (admitted instanceof Operation.Put put && isDeletedByFilter(line, put)) {
+      if (admitted instanceof Operation.Put put && isDeletedByFilter(line, put, now)) {
         // It keeps its own version, so that a put which takes it out of the filter is still newer.
         Entry entry = entryOf(line.id());
         write(line, entry.with(holding(entry.versions(), put::listing), deleteRank));
@@ -286,15 +284,16 @@ public final class Versioning {
       return admitted;
     }
 
-    private boolean isDeletedByFilter(Batch.Line line, Operation.Put admitted) {
+    /** A backfill is not: the filters have met its listing at that version, and left it. */
+    private boolean isDeletedByFilter(Batch.Line line, Operation.Put admitted, Entry before) {
       return admitted.version() != UNVERSIONED
+          && !(admitted.orEqual() && admitted.version() == before.versions().wholeVersion())
           && filters.select(
               admitted,
               line.restored() == null ? ((Operation.Put) line.operation()).listing() : null,
               entryOf(line.id()).versions(),
               count -> {
-                if (count > MAX_FILTER_LOOK_UPS_AT_ONCE
-                    || (filterLookUps += count) > MAX_FILTER_LOOK_UPS) {
+                if ((filterLookUps += count) > MAX_FILTER_LOOK_UPS) {
                   throw Refusal.Code.TOO_LARGE.because(
                       "line %d: too many combinations of values must be compared with newer deletes by filter; split the batch, or shorten its lists"
                           .formatted(admitted.line()));
