@@ -212,6 +212,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Trying to break the lease, new clusters and the rules for damage](testing-the-cluster-fixes.md)
 - [Trying to break the fixes of writes](testing-the-write-fixes.md)
 - [Testing the fixes of text and imports](testing-the-text-and-import-fixes.md)
+- [Trying to break attribute patches and remembered filters](testing-attributes-and-filters.md)
 - [Trying to break the testers' own fixes](testing-the-testers-fixes.md)
 - [Trying to break scopes, phrases, places, suggestions and browser keys](breaking-the-refined-searches.md)
 - [Review of the tests that changed since 0.3.0](review-of-changed-tests.md)

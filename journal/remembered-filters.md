@@ -41,7 +41,8 @@ Giving it back its own version would mend that, but would let in a late put that
 The floor forgets a filter as it does a tombstone, and refuses a message that is older still, for its `delete_where`. If a client sends that message's puts alone, an id whose own version
 is still known takes its put. So the manual says to drop the whole message.
 
-The look-ups have not been timed. A put that is newer than every filter makes none.
+A put that is newer than every filter makes no look-up. When the others were timed, the row of sets of fields proved too slow and too small, and [a trie](bugs/remembered-filters-refuse-writes.md) took its place.
+[The same check](testing-attributes-and-filters.md) found what an `if`, a backfill and a late patch do to these rules.
 
 ## Tests
 
