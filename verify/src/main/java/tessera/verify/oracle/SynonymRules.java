@@ -1,14 +1,16 @@
 package tessera.verify.oracle;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.index.text.Analysis;
 import tessera.index.text.Compounds;
@@ -33,13 +35,46 @@ final class SynonymRules {
     }
   }
 
-  private final JsonNode rules;
-  private final Analysis analysis;
-  private final Map<String, ParsedQuery> parsedPhrases = new HashMap<>();
+  /** A phrase that has synonyms, in each of the forms that the questions need. */
+  private record Phrase(
+      List<String> forms, List<Joined> listed, Spelling spelling, List<String> synonyms) {}
 
-  SynonymRules(JsonNode rules, Analysis analysis) {
-    this.rules = rules;
+  private record Source(JsonNode rules, Analysis analysis) {}
+
+  /** Reading thousands of rules takes far longer than a search, so the latest are kept. */
+  private static final Map<Source, SynonymRules> LATEST = new ConcurrentHashMap<>();
+
+  private static final int MAX_KEPT = 16;
+
+  private final Analysis analysis;
+  private final List<Phrase> phrases = new ArrayList<>();
+
+  static SynonymRules read(JsonNode rules, Analysis analysis) {
+    SynonymRules read = LATEST.get(new Source(rules, analysis));
+    if (read == null) {
+      if (LATEST.size() >= MAX_KEPT) {
+        LATEST.clear();
+      }
+      read = new SynonymRules(rules, analysis);
+      LATEST.put(new Source(rules.deepCopy(), analysis), read);
+    }
+    return read;
+  }
+
+  private SynonymRules(JsonNode rules, Analysis analysis) {
     this.analysis = analysis;
+    for (JsonNode rule : rules) {
+      List<String> synonyms = texts(rule, "to");
+      for (String text : texts(rule, "from")) {
+        ParsedQuery phrase = analysis.parse(text, false);
+        phrases.add(
+            new Phrase(
+                forms(phrase.typed()),
+                listed(phrase.typed()).toList(),
+                new Spelling(phrase, _ -> List.of()),
+                synonyms));
+      }
+    }
   }
 
   /** The synonyms of each part of a query that is a rule's phrase, in any spelling. */
@@ -87,23 +122,20 @@ final class SynonymRules {
 
   private List<Synonym> bySpelling(Spelling query, boolean ofStarts) {
     List<Synonym> found = new ArrayList<>();
-    for (JsonNode rule : rules) {
-      for (String phrase : phrases(rule, "from")) {
-        var spelling = new Spelling(parse(phrase), _ -> List.of());
-        if (!analysis.mixesLanguages()) {
-          found.addAll(query.replace(spelling, ofStarts, phrases(rule, "to")));
-          continue;
-        }
-        List<Synonym> plain =
-            query.within(List.of()).replace(spelling, ofStarts, phrases(rule, "to"));
-        found.addAll(plain);
-        for (Language language : analysis.languages()) {
-          for (Synonym one :
-              query.within(List.of(language)).replace(spelling, ofStarts, phrases(rule, "to"))) {
-            if (!plain.contains(one)) {
-              String text = SynonymPhrase.confined(one.text(), language);
-              found.add(new Synonym(one.from(), one.to(), text, one.beside()));
-            }
+    for (Phrase phrase : phrases) {
+      if (!analysis.mixesLanguages()) {
+        found.addAll(query.replace(phrase.spelling, ofStarts, phrase.synonyms));
+        continue;
+      }
+      List<Synonym> plain =
+          query.within(List.of()).replace(phrase.spelling, ofStarts, phrase.synonyms);
+      found.addAll(plain);
+      for (Language language : analysis.languages()) {
+        for (Synonym one :
+            query.within(List.of(language)).replace(phrase.spelling, ofStarts, phrase.synonyms)) {
+          if (!plain.contains(one)) {
+            String text = SynonymPhrase.confined(one.text(), language);
+            found.add(new Synonym(one.from(), one.to(), text, one.beside()));
           }
         }
       }
@@ -141,13 +173,12 @@ final class SynonymRules {
   List<Synonym> of(List<TypedWord> words) {
     return where(
         words,
-        (range, phrase) ->
+        range ->
             analysis.isExtended()
                 ? anyPair(
                     joined(range, false, true),
-                    phrase,
                     (typed, listed) -> typed.text.equals(listed.text) && typed.fits(listed))
-                : forms(range).equals(forms(phrase)));
+                : phrase -> forms(range).equals(phrase.forms));
   }
 
   /**
@@ -164,21 +195,22 @@ final class SynonymRules {
                 && (untyped.isEmpty() || new Joined("", Set.of(typed.text.length())).fits(listed));
     return where(
         words,
-        (range, phrase) ->
+        range ->
             range.getLast().equals(words.getLast())
-                && anyPair(joined(range, false, false), phrase, starts));
+                ? anyPair(joined(range, false, false), starts)
+                : _ -> false);
   }
 
   /** Every word of a phrase that has synonyms, in every spelling. */
   Stream<String> words() {
-    return rules
-        .valueStream()
-        .flatMap(rule -> phrases(rule, "from").stream())
-        .flatMap(phrase -> new Spelling(parse(phrase), _ -> List.of()).words());
+    return phrases.stream().flatMap(phrase -> phrase.spelling.words());
   }
 
+  /**
+   * @param applying says of a range which phrases it stands for
+   */
   private List<Synonym> where(
-      List<TypedWord> words, BiPredicate<List<TypedWord>, List<TypedWord>> applies) {
+      List<TypedWord> words, Function<List<TypedWord>, Predicate<Phrase>> applying) {
     List<List<TypedWord>> ranges = new ArrayList<>();
     for (List<TypedWord> all : readings(words)) {
       for (int from = 0; from < all.size(); from++) {
@@ -188,35 +220,38 @@ final class SynonymRules {
       }
     }
     List<Synonym> found = new ArrayList<>();
-    for (JsonNode rule : rules) {
-      for (String text : phrases(rule, "from")) {
-        List<TypedWord> phrase = parse(text).typed();
-        for (List<TypedWord> range : ranges) {
-          if (applies.test(range, phrase)) {
-            int from = range.getFirst().place();
-            int to = from + forms(range).size();
-            phrases(rule, "to").forEach(synonym -> found.add(new Synonym(from, to, synonym, "")));
-          }
+    List<Predicate<Phrase>> tests =
+        phrases.isEmpty() ? List.of() : ranges.stream().map(applying).toList();
+    for (Phrase phrase : phrases) {
+      for (int i = 0; i < ranges.size(); i++) {
+        if (tests.get(i).test(phrase)) {
+          int from = ranges.get(i).getFirst().place();
+          int to = from + forms(ranges.get(i)).size();
+          phrase.synonyms.forEach(synonym -> found.add(new Synonym(from, to, synonym, "")));
         }
       }
     }
     return found;
   }
 
-  private ParsedQuery parse(String phrase) {
-    return parsedPhrases.computeIfAbsent(phrase, _ -> analysis.parse(phrase, false));
-  }
-
-  private List<String> phrases(JsonNode rule, String side) {
+  private List<String> texts(JsonNode rule, String side) {
     return Json.values(rule.path(rule.has("words") ? "words" : side)).stream()
         .map(JsonNode::stringValue)
-        .filter(phrase -> !parse(phrase).words().isEmpty())
+        .filter(phrase -> !analysis.parse(phrase, false).words().isEmpty())
         .toList();
   }
 
-  private static boolean anyPair(
-      List<Joined> typed, List<TypedWord> phrase, BiPredicate<Joined, Joined> test) {
-    return listed(phrase).anyMatch(one -> typed.stream().anyMatch(own -> test.test(own, one)));
+  private static Predicate<Phrase> anyPair(List<Joined> typed, BiPredicate<Joined, Joined> test) {
+    return phrase -> {
+      for (Joined one : phrase.listed) {
+        for (Joined own : typed) {
+          if (test.test(own, one)) {
+            return true;
+          }
+        }
+      }
+      return false;
+    };
   }
 
   private static Stream<Joined> listed(List<TypedWord> phrase) {

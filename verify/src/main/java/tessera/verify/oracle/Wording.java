@@ -80,7 +80,7 @@ final class Wording {
                 new Phrases(schema).read(request).words(), request.path("prefix").asBoolean(false))
             .withWordForId();
     boolean applies = request.path("synonyms").asBoolean(true);
-    rules = new SynonymRules(applies ? synonyms : MissingNode.getInstance(), schema.analysis());
+    rules = SynonymRules.read(applies ? synonyms : MissingNode.getInstance(), schema.analysis());
     Map<String, Wanted> byWord = new LinkedHashMap<>();
     for (QueryWord word : query.words()) {
       List<String> starts = inPlace.size() == query.words().size() - 1 ? query.starts() : List.of();
