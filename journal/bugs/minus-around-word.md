@@ -11,3 +11,8 @@ A lone dash closes nothing, since `dress -red -` is what a shopper has typed on 
 "-NEW-Summer dress" cannot be told from `-t-shirt`, and is left to [the rule for whole titles](minus-in-finnish-title.md).
 
 **Tests.** `PastedTitlesTest`, all of which failed before. The oracle reads the rule by a pattern of its own.
+
+## A later hyphen
+
+A model, working as a tester, found that the price is not only a keystroke: `sofa -leather 3- seater` put leather first. Several words are now closed only if the first does not begin with a small letter, as sellers' "-Brand New-" does not.
+A whole title in small letters is spared by the rule for titles. A case of `PastedTitlesTest` failed before.

@@ -15,3 +15,8 @@ A second condition for the title was dropped on reading: it would read each rule
 **What still stands.** A part of a title, or a title with no capital, cannot be told from a minus sign. The pasted title also finds only its own listing among the phones.
 
 **Tests.** `PastedTitlesTest`, which failed before, and the script in `known-issues`.
+
+## Titles with no capital
+
+A model, working as a tester, pasted the 34 real titles with such a hyphen or a quotation mark, and 28 did not find their listing. Their feeds are in small letters, as in "6 -shelf storage cabinet". Japanese and Korean have no capitals at all.
+So every `q` now spares a listing with just its text. Two queries with the same minus word therefore share no verdicts, though a repeated query keeps its own. That cost was not measured; about one page in a hundred of `bazaar` has a minus sign.

@@ -127,9 +127,13 @@ record Phrases(Schema schema) {
     return q.charAt(at) == '-' && Character.isLetter(q.codePointAt(at + 1));
   }
 
-  /** Whether some word ends in a dash before another starts with a hyphen. */
+  /**
+   * Whether some word ends in a dash before another starts with a hyphen. After a small letter,
+   * that must be the first word.
+   */
   private static boolean isBetweenHyphens(String q, int at) {
-    String rest = q.substring(at + 1).split("(?U)\\s-", 2)[0];
+    boolean isOneWord = q.substring(at + 1).matches("(?s)\\p{Ll}.*");
+    String rest = q.substring(at + 1).split(isOneWord ? "(?U)\\s" : "(?U)\\s-", 2)[0];
     return startsMinusWord(q, at)
         && rest.matches(
             "(?sU).{0,%d}\\S\\p{Pd}[^\\s\\p{L}\\p{N}]*(\\s.*)?".formatted(MAX_CHARS - 1));
@@ -137,10 +141,9 @@ record Phrases(Schema schema) {
 
   private boolean isPasted(String q, Item item, List<Field> fields) {
     UnaryOperator<String> spaced = text -> text.replaceAll("(?U)\\s+", " ").strip();
-    return q.codePoints().anyMatch(Character::isUpperCase)
-        && fields.stream()
-            .flatMap(field -> texts(item, field))
-            .anyMatch(text -> spaced.apply(text).equals(spaced.apply(q)));
+    return fields.stream()
+        .flatMap(field -> texts(item, field))
+        .anyMatch(text -> spaced.apply(text).equals(spaced.apply(q)));
   }
 
   /** Leaves out those in whose language the hyphen stands for the start of a compound. */

@@ -45,6 +45,21 @@ class PastedTitlesTest extends ShopFixture {
     assertThat(typed("Galaxy S24 -kuori")).containsExactlyInAnyOrder("phone", "case");
   }
 
+  @Test
+  void aLaterHyphenDoesNotEndAShoppersMinusSign() {
+    put("leather", "'title':'Leather sofa, mid-century, 3 seater'");
+    put("velvet", "'title':'Velvet sofa, mid-century, 3 seater'");
+    assertThat(typed("sofa -leather 3- seater")).containsExactly("velvet");
+    assertThat(typed("sofa -leather mid-")).containsExactly("velvet");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"harlow 6 -shelf storage cabinet", "ケース -ブラック", "케이스 -블랙"})
+  void norDoesATitleWithNoCapitalRuleOutItsOwnListing(String title) {
+    put("a", "'title':'%s'".formatted(title));
+    assertThat(typed(title)).containsExactly("a");
+  }
+
   private List<String> typed(String q) {
     return ids("'preset':'shopper','q':'%s'".formatted(q));
   }

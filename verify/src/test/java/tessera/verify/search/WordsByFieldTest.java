@@ -82,7 +82,7 @@ class WordsByFieldTest extends ShopFixture {
 
   @Test
   void aHyphenThatStandsForTheStartOfACompoundIsText() {
-    put("d", "'title':'Gartentische, -bänke & -stühle'");
+    put("d", "'title':'Gartentische, -bänke & -stühle, Teak'");
     for (String link : List.of(" &", ",", " und", " ODER ", ", -bänke &")) {
       assertThat(typed("Gartentische" + link + " -stühle")).as(link).containsExactly("d");
     }
@@ -90,12 +90,14 @@ class WordsByFieldTest extends ShopFixture {
       assertThat(typed("lamp -oak" + link + " -sofa")).as(link).containsExactly("b");
     }
     for (String link : "/ u. bzw. sowie".split(" ", -1)) {
-      put("e", "'title':'Tuintafels " + link + " -stoelen'");
+      put("e", "'title':'Houten tuintafels " + link + " -stoelen'");
       assertThat(typed("Tuintafels " + link + " -stoelen")).as(link).containsExactly("e");
     }
     for (String link : List.of("en", "of")) {
-      put("e", "'naam':'Tuintafels " + link + " -stoelen'");
-      assertThat(typed("tuintafels " + link + " -stoelen")).as(link).startsWith("e");
+      put("e", "'naam':'Houten tuintafels " + link + " -stoelen'");
+      assertThat(ids("'preset':'shopper','match':'all','q':'Tuintafels " + link + " -stoelen'"))
+          .as(link)
+          .containsExactly("e");
     }
     put("f", "'title':'Jordan OG kids'");
     assertThat(typed("jordan og -kids")).as("with no Danish field").doesNotContain("f");

@@ -22,9 +22,9 @@ import tessera.index.text.Language;
  */
 record QueryOperators(
     String words, List<FilterReader.Entry> phrases, List<FilterReader.Entry> negated) {
-  /** What follows the first hyphen of "-NEW-" or "-Brand New-". */
+  /** What follows the first hyphen of "-new-" or "-Brand New-", but not of "-leather mid-". */
   private static final String CLOSED =
-      "(?s:(?!\\s-).){1,%d}?(?<!\\s)\\p{Pd}[^\\s\\p{L}\\p{N}]*+(?!\\S)"
+      "(?:\\S{1,%1$d}?|(?!\\p{Ll})(?s:(?!\\s-).){1,%1$d}?)(?<!\\s)\\p{Pd}[^\\s\\p{L}\\p{N}]*+(?!\\S)"
           .formatted(TextConditions.MAX_CHARS);
 
   /** An operator stands between spaces. So 27" is a size, t-shirt a word and -20 a number. */

@@ -69,15 +69,13 @@ final class TextConditions {
   }
 
   /**
-   * What a minus sign rules out. A {@code q} with capitals may be a pasted title, such as "Galaxy
-   * S24 -puhelin", so a listing with just that text is spared.
+   * What a minus sign rules out. A {@code q} may be a pasted title, such as "Galaxy S24 -puhelin",
+   * so a listing with just that text is spared.
    */
   Condition.Text ofMinus(List<Field> fields, String text, String q) {
     Condition.Text phrase = of(fields, text, true, Effect.HIDES);
-    return q.codePoints().noneMatch(Character::isUpperCase)
-        ? phrase
-        : conditionOf(
-            fields, phrase.pattern().unlessOneIs(q), q.length() + ":" + q + phrase.meaning());
+    return conditionOf(
+        fields, phrase.pattern().unlessOneIs(q), q.length() + ":" + q + phrase.meaning());
   }
 
   private Condition.Text conditionOf(List<Field> fields, TextPattern pattern, String meaning) {
