@@ -16,3 +16,8 @@ A text with a tag of its own is parsed once, since its `&lt;div&gt;` is meant to
 A delete by `café` itself still misses that listing under an older analysis, as a search does.
 
 **Tests.** `EscapedHtmlTest`, where 12 of 14 cases failed before. Its writes run under all six analyses.
+
+## Brackets beside entities
+
+A model, working as a tester, found that the fix lost words which 0.5.0 had: the XL of `Shirt &lt;XL&gt; Tom &amp;amp; Jerry`, and all that follows an open `&lt;M`.
+Once read, such a text is HTML by its entity alone, and the parser took its brackets for a tag. A step that shows no tag now leaves them escaped. Three rows of `EscapedHtmlTest` failed before.

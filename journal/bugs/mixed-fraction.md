@@ -25,3 +25,8 @@ The first version also marked the "2 cups" of "2 1/2 cups", and read "#8 1/2" as
 The preset's nDCG@10 is 0.751, and 0.752 with the designed schema, as without this change, and no page is empty.
 
 **Tests.** `MixedNumbersTest`, all 16 rows of which failed before, each in `best_match`, with `prefix` and under the preset.
+
+## Other ways to write it
+
+A model, working as a tester, found that `1/2"` still deleted the pipe thread `G1 1/2"`, the French `1"1/2`, and `1 - 1/2"`. The first two are now mixed numbers, for writes and for ranking.
+The third is as often "Pack of 2 - 1/2" elbows", so a write spares it and ranking takes it for two numbers. Rows of `GuessesTest` and `MixedNumbersTest` failed before.

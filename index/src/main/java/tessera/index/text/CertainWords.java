@@ -3,6 +3,7 @@ package tessera.index.text;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ public final class CertainWords {
   private record AsWritten(int from, int to, PhraseMatcher phrase) {}
 
   /** A range that it has if it is indexed by a word, which is not just a part of one of its own. */
-  private record Respelt(int from, int to, String word, NumberSign sign, PhraseMatcher phrase) {
+  private record Respelt(int from, int to, String word, Signs sign, PhraseMatcher phrase) {
     /** 1.500 is indexed as 1500 and as 1.5, and the second is a guess. */
     boolean mayBeThousandsIn(List<String> foldings) {
       return NUMBER
@@ -45,16 +46,16 @@ public final class CertainWords {
       // The text spells it otherwise, and its number may be a piece. A size's sides may have units.
       List<String> numbers = NUMBER.matcher(word).results().map(MatchResult::group).toList();
       return IntStream.range(0, numbers.size())
-          .mapToObj(at -> (at == 0 ? sign.mark : "") + numbers.get(at))
+          .mapToObj(at -> (at == 0 ? sign.ofStart() : Signs.NONE).around(numbers.get(at)))
           .map(number -> new PhraseMatcher(number).in(foldings, (_, _) -> false))
           .anyMatch(own -> numbers.size() == 1 ? own.isInDoubt() : own == Presence.LIKELY);
     }
   }
 
   /** One plain spelling of the number at a place. */
-  private record Signed(int place, String plain, NumberSign sign) {
+  private record Signed(int place, String plain, Signs sign) {
     /** The index does not say which of a text's numbers gave a word, so all must agree. */
-    boolean isInDoubt(Map<String, Set<NumberSign>> signs) {
+    boolean isInDoubt(Map<String, Set<Signs>> signs) {
       return signs.getOrDefault(plain, Set.of()).stream()
           .anyMatch(own -> sign.in(own) != Presence.CERTAIN);
     }
@@ -70,6 +71,7 @@ public final class CertainWords {
   private final List<AsWritten> written = new ArrayList<>();
   private final List<Respelt> respelt = new ArrayList<>();
   private final List<Signed> numbers = new ArrayList<>();
+  private final Map<Integer, Signs> signsByPlace = new HashMap<>();
 
   /** The words may have HTML, as a listing's text may. */
   public CertainWords(String words, Analysis analysis) {
@@ -90,8 +92,9 @@ public final class CertainWords {
                 new Signed(
                     query.firstWordOf(number.from()),
                     number.plain(),
-                    NumberSign.of(query.folded, pieces, number))));
+                    Signs.of(query.folded, pieces, number))));
     for (int first = 0, end = 1; end <= pieces.size(); end++) {
+      signsByPlace.put(query.firstWordOf(end - 1), Signs.of(query.folded, pieces, end - 1));
       if (end == pieces.size() || !Codes.areLinked(pieces.get(end - 1), pieces.get(end))) {
         addCompound(query, first, end);
         bound.set(query.firstWordOf(first) + 1, query.firstWordOf(end));
@@ -135,7 +138,8 @@ public final class CertainWords {
       runsLike(last, query).forEach(run -> written.add(new AsWritten(from, to, run)));
       return;
     }
-    StringBuilder text = new StringBuilder(NumberSign.of(query.folded, query.pieces(), first).mark);
+    StringBuilder text =
+        new StringBuilder(Signs.of(query.folded, query.pieces(), first).ofStart().around(""));
     query.pieces().subList(first, end).forEach(each -> text.append(each.text()).append(each.gap()));
     written.add(new AsWritten(from, to, new PhraseMatcher(text.toString())));
     if (to - from > 1) {
@@ -160,9 +164,12 @@ public final class CertainWords {
   }
 
   private void addSpelling(int from, int to, String word) {
-    NumberSign sign =
-        numbersOf(from, from + 1).map(Signed::sign).findFirst().orElse(NumberSign.NONE);
-    PhraseMatcher phrase = new PhraseMatcher(Language.isStem(word) ? "" : sign.mark + word);
+    Signs sign =
+        numbersOf(from, from + 1)
+            .map(Signed::sign)
+            .findFirst()
+            .orElse(signsByPlace.getOrDefault(from, Signs.NONE));
+    PhraseMatcher phrase = new PhraseMatcher(Language.isStem(word) ? "" : sign.around(word));
     respelt.add(new Respelt(from, to, word, sign, phrase));
   }
 
@@ -171,9 +178,9 @@ public final class CertainWords {
   }
 
   /** A sign that is asked for must be there, and no spelling of the number may have another. */
-  private boolean hasItsSigns(Respelt range, Map<String, Set<NumberSign>> signs) {
+  private boolean hasItsSigns(Respelt range, Map<String, Set<Signs>> signs) {
     return numbersOf(range.from, range.to).noneMatch(number -> number.isInDoubt(signs))
-        && (range.sign.in(NumberSign.NONE) == Presence.CERTAIN
+        && (range.sign.in(Signs.NONE) == Presence.CERTAIN
             || numbersOf(range.from, range.to).map(Signed::plain).anyMatch(signs::containsKey));
   }
 
@@ -193,7 +200,7 @@ public final class CertainWords {
     if (held.cardinality() < count) {
       Set<String> indexed = wordsOf(values);
       List<String> all = foldings.stream().flatMap(List::stream).toList();
-      Map<String, Set<NumberSign>> signs = numbers.isEmpty() ? Map.of() : NumberSign.byNumber(all);
+      Map<String, Set<Signs>> signs = numbers.isEmpty() ? Map.of() : Signs.byNumber(all);
       for (Respelt range : respelt) {
         if (indexed.contains(range.word)
             && hasItsSigns(range, signs)

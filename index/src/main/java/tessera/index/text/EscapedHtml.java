@@ -39,21 +39,27 @@ final class EscapedHtml {
     TextPassage read = start;
     TextPassage all = whole;
     for (int i = 0; i < MAX_ESCAPES && all.text.indexOf('&') >= 0 && !Html.hasTag(all.text); i++) {
-      TextPassage next = unescaped(all);
+      TextPassage next = unescaped(all, false);
       if (next.text.equals(all.text) || !Html.isIn(next.text)) {
         break;
       }
-      read = read.equals(all) ? next : unescaped(read);
+      // Beside entities alone, the parser would take the <XL> of a size for a tag.
+      boolean keepsBrackets = !Html.hasTag(next.text);
+      next = keepsBrackets ? unescaped(all, true) : next;
+      read = read.equals(all) ? next : unescaped(read, keepsBrackets);
       all = next;
     }
     return read;
   }
 
-  private static TextPassage unescaped(TextPassage text) {
+  private static TextPassage unescaped(TextPassage text, boolean keepsBrackets) {
     Map<String, String> known = new HashMap<>();
     return text.replaceAll(
         ENTITY,
-        entity ->
-            known.computeIfAbsent(entity.group(), name -> Parser.unescapeEntities(name, false)));
+        entity -> {
+          String meant =
+              known.computeIfAbsent(entity.group(), name -> Parser.unescapeEntities(name, false));
+          return keepsBrackets && meant.equals("<") ? entity.group() : meant;
+        });
   }
 }

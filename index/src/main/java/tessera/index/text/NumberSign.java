@@ -1,10 +1,7 @@
 package tessera.index.text;
 
-import java.util.EnumSet;
-import java.util.HashMap;
+import java.text.Normalizer;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,10 +19,13 @@ enum NumberSign {
   /** The same of a plus: "3+1". */
   AND("+ ", 1);
 
-  /** The end of the gap before a number. A currency may stand on either side of its sign. */
+  /**
+   * The end of the gap before a number. Any mark may open a sign, but for those that may end the
+   * start of a range: 10°-20°. A currency may stand on either side of its sign.
+   */
   private static final Pattern MARK =
       Pattern.compile(
-          "(?<opening>(?:[\\s(\\[{:=,;/~<>≤≥≈|→、【「]|\\.\\.)[\"'“„«]?\\p{Sc}?)?"
+          "(?<opening>(?:[^-+±∓.°%‰\"'\\p{Pe}\\p{Sc}]|\\.\\.)[\"'“„«]?\\p{Sc}?)?"
               + "(?<mark>\\+/?-|-/?\\+|[-+±∓])\\p{Sc}?(?<space>\\s+)?\\z");
 
   /** More than {@link #MARK} needs of a gap. */
@@ -35,6 +35,9 @@ enum NumberSign {
       Pattern.compile(
           "(?<![\\p{L}\\p{N}])(?:([˗⁻]|%s)|[˖⁺]|%s)(?=[.,]?\\d)"
               .formatted(RaisedMarks.raised('-'), RaisedMarks.raised('+')));
+
+  private static final Pattern SIGNED_FRACTION =
+      Pattern.compile("(?<=[\\p{Pd}+±−])(?<![\\p{L}\\p{N}].)[¼-¾⅐-⅞]");
 
   /** What gives a number this sign at the start of a text. */
   final String mark;
@@ -46,11 +49,20 @@ enum NumberSign {
     this.direction = direction;
   }
 
-  /** Keeps a raised sign from being dropped as a footnote or an accent. */
+  /**
+   * Keeps a raised sign from being dropped as a footnote or an accent, and that of -½ from being
+   * parted from it by the space that folding adds.
+   */
   static String lowered(String text) {
-    return Folding.isAscii(text)
-        ? text
-        : RAISED.matcher(text).replaceAll(sign -> sign.group(1) == null ? "+" : "-");
+    if (Folding.isAscii(text)) {
+      return text;
+    }
+    String lowered = RAISED.matcher(text).replaceAll(sign -> sign.group(1) == null ? "+" : "-");
+    return SIGNED_FRACTION
+        .matcher(lowered)
+        .replaceAll(
+            fraction ->
+                Normalizer.normalize(fraction.group(), Normalizer.Form.NFKC).replace('⁄', '/'));
   }
 
   /** That of one of a folded text's pieces. */
@@ -84,27 +96,6 @@ enum NumberSign {
       case "+" -> isSure ? PLUS : AND;
       default -> BOTH;
     };
-  }
-
-  /** For each plain spelling of a number in some folded texts, the signs that it has there. */
-  static Map<String, Set<NumberSign>> byNumber(List<String> foldings) {
-    Map<String, Set<NumberSign>> signs = new HashMap<>();
-    for (String folded : foldings) {
-      List<TextPiece> pieces = Analysis.piecesByNewestRules(folded);
-      Quantities.read(
-          folded,
-          pieces,
-          () -> true,
-          number ->
-              signs
-                  .computeIfAbsent(number.plain(), _ -> EnumSet.noneOf(NumberSign.class))
-                  .add(of(folded, pieces, number)));
-    }
-    return signs;
-  }
-
-  static NumberSign of(String folded, List<TextPiece> pieces, Quantities.Spelling number) {
-    return number.before().isEmpty() ? of(folded, pieces, number.from()) : NONE;
   }
 
   /** Whether a number that is wanted with this sign is the one that a text has with its own. */

@@ -86,7 +86,7 @@ public final class PhraseMatcher {
       boolean isLast = next > 0 && next == phrase.size() - 1;
       if (asked > 0 || (isLast && inflects.test(wanted.text(), own.text()))) {
         found = next == 0 ? found : found.and(agreement(wanted.seam(), own.seam()));
-        found = found.and(wanted.sign().in(own.sign()));
+        found = found.and(wanted.signs().in(own.signs()));
         found = found.and(asOneWord(text, at, owned)).and(asOneWord(phrase, next, asked));
         extras = 0;
         next += Math.max(1, asked);
@@ -132,7 +132,7 @@ public final class PhraseMatcher {
       // The S of "Model-S" is no plural.
       if (word.text().equals(start)
           || (last.text().length() > 2
-              && word.isSameWordAs(new Token(start, last.kind(), first.seam(), first.sign())))
+              && word.isSameWordAs(new Token(start, last.kind(), first.seam(), first.signs())))
           || (last.isLetters() && !last.text().equals("s") && word.singular().equals(start))) {
         return at + 1 - from;
       }

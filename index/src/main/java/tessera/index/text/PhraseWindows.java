@@ -1,6 +1,7 @@
 package tessera.index.text;
 
 import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UCharacterCategory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +15,8 @@ final class PhraseWindows {
 
   /** The matches of one stretch start within so many chars, which bounds its tokens' memory. */
   private static final int MAX_STARTS = 4_096;
+
+  private static final int MAX_SIGN_CHARS = 4;
 
   /** What every match starts with, apart from any marks within it. */
   private final String anchor;
@@ -46,16 +49,29 @@ final class PhraseWindows {
     return windows;
   }
 
-  /** A number is read with any sign, and a fraction with a number before it that is not one too. */
+  /**
+   * A number is read with any signs, and a fraction with a number before it that is not one too.
+   */
   private static int startOfContext(String folded, int at) {
     int word = folded.lastIndexOf(' ', at) + 1;
     int end = word;
     while (end > 0 && Character.isWhitespace(folded.charAt(end - 1))) {
       end--;
     }
+    for (int left = MAX_SIGN_CHARS; left > 0 && end > 0 && isSign(folded.charAt(end - 1)); left--) {
+      word = folded.lastIndexOf(' ', end - 1) + 1;
+      end -= end > 1 && folded.charAt(end - 2) == ' ' ? 2 : 1;
+    }
     int before = folded.lastIndexOf(' ', end - 1) + 1;
     boolean isWhole = Ascii.isDigitAt(folded, end - 1) && folded.indexOf('/', before, end) < 0;
-    return isWhole || (end > 0 && "-+±∓➖➕".indexOf(folded.charAt(end - 1)) >= 0) ? before : word;
+    return isWhole ? before : word;
+  }
+
+  private static boolean isSign(char c) {
+    int type = UCharacter.getType(c);
+    return type == UCharacterCategory.MATH_SYMBOL
+        || type == UCharacterCategory.CURRENCY_SYMBOL
+        || "-&➖➕".indexOf(c) >= 0;
   }
 
   private static int endOfWord(String folded, int at) {

@@ -10,9 +10,8 @@ import static tessera.index.text.Presence.LIKELY;
  *
  * @param text folded, with its plural and without apostrophes
  * @param seam what parts it from the token before
- * @param sign none, unless it is a number
  */
-record Token(String text, Kind kind, Seam seam, NumberSign sign) {
+record Token(String text, Kind kind, Seam seam, Signs signs) {
   enum Kind {
     LETTERS,
     /** Letters that ended in 's. */
@@ -33,6 +32,8 @@ record Token(String text, Kind kind, Seam seam, NumberSign sign) {
     PUNCTUATION(CERTAIN, CERTAIN),
     /** The space between a whole number and a fraction, or between its thousands. */
     IN_NUMBER(LIKELY, LIKELY),
+    /** A dash or an &amp; between spaces there, which as often follows the size of a pack. */
+    BEFORE_FRACTION(LIKELY, LIKELY),
     /** One mark, as in Wi-Fi. */
     LINK(CERTAIN, CERTAIN),
     /** One that seldom parts two words: H&amp;M, you're, 1-1/2. */

@@ -2,6 +2,7 @@ package tessera.index.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,7 +22,14 @@ public final class Tokens {
 
   private static final Pattern UNIT_MARK = Pattern.compile("(\"|''?)| (\"|''?)(?=\\s)");
 
-  private static final Pattern WHOLE = Pattern.compile("(?:[^/]*x)?\\d+");
+  /** G and R begin the size of a pipe's thread. */
+  private static final Pattern WHOLE = Pattern.compile("(?:[^/]*x|g|r[cp]?)?\\d+");
+
+  /** Folding puts a space before the fraction of 1-½, and French writes 1"1/2. */
+  private static final Set<String> GAPS_IN_NUMBER = Set.of("- ", "\"", "''");
+
+  private static final Set<String> GAPS_BEFORE_FRACTION = Set.of(" - ", " & ");
+
   private static final Pattern FRACTION = Pattern.compile("\\d++/");
 
   /** It is no whole number before a fraction: a screw may be "#8 1/2". */
@@ -37,7 +45,7 @@ public final class Tokens {
 
   private final List<Token> tokens = new ArrayList<>();
   private Seam seam = Seam.SPACE;
-  private NumberSign sign = NumberSign.NONE;
+  private Signs signs = Signs.NONE;
 
   private Tokens() {}
 
@@ -65,11 +73,14 @@ public final class Tokens {
   /** Whether a token is the numerator of a mixed number. */
   private static boolean followsWholeNumber(List<Token> all, int at) {
     Seam seam = all.get(at).seam();
-    return (seam == Seam.IN_NUMBER || seam == Seam.BOND)
-        && at + 1 < all.size()
-        && all.get(at + 1).seam().isFraction()
-        && all.get(at - 1).kind() == Kind.NUMBER
-        && all.get(at - 1).seam().startOfWord == Presence.CERTAIN;
+    if ((seam != Seam.IN_NUMBER && seam != Seam.BOND)
+        || at + 1 == all.size()
+        || !all.get(at + 1).seam().isFraction()) {
+      return false;
+    }
+    Token whole = all.get(all.get(at - 1).kind() == Kind.UNIT_MARK ? at - 2 : at - 1);
+    return whole.kind() == Kind.NUMBER
+        && (seam == Seam.IN_NUMBER || whole.seam().startOfWord == Presence.CERTAIN);
   }
 
   /** Those of letters that are surely whole words, as the M of "H&amp;M" is not. */
@@ -94,7 +105,8 @@ public final class Tokens {
     for (int i = 0; i < pieces.size(); i++) {
       TextPiece piece = pieces.get(i);
       TextPiece next = i + 1 < pieces.size() ? pieces.get(i + 1) : null;
-      all.sign = NumberSign.of(folded, pieces, i);
+      Signs signs = Signs.of(folded, pieces, i);
+      all.signs = signs.ofStart();
       switch (piece.kind()) {
         case UNSPACED, MARKED -> piece.characters().forEach(each -> all.add(each, Kind.UNSPACED));
         case EMOJI -> all.add(piece.text(), Kind.EMOJI);
@@ -106,15 +118,24 @@ public final class Tokens {
           }
         }
       }
+      all.endWith(signs.after());
       all.seam = seamOf(all.addUnitMark(piece, next), piece, next);
     }
     return all.tokens;
   }
 
   private void add(String text, Kind kind) {
-    tokens.add(new Token(text, kind, seam, sign));
-    sign = NumberSign.NONE;
+    tokens.add(new Token(text, kind, seam, signs));
+    signs = Signs.NONE;
     seam = Seam.SPACE;
+  }
+
+  private void endWith(String after) {
+    if (!after.isEmpty()) {
+      Token last = tokens.removeLast();
+      Signs all = new Signs(last.signs().sign(), last.signs().before(), after);
+      tokens.add(new Token(last.text(), last.kind(), last.seam(), all));
+    }
   }
 
   private void divide(TextPiece piece, @Nullable TextPiece next) {
@@ -184,9 +205,21 @@ public final class Tokens {
     if (!mark.lookingAt()) {
       return gap;
     }
-    seam = Seam.SPACE;
+    seam = beginsMixedNumber(piece, next) ? Seam.IN_NUMBER : Seam.SPACE;
     add(mark.group().strip().equals("'") ? "'" : "\"", Kind.UNIT_MARK);
     return gap.substring(mark.end());
+  }
+
+  private static boolean beginsMixedNumber(TextPiece piece, @Nullable TextPiece next) {
+    return next != null
+        && areWholeAndFraction(piece, next)
+        && (piece.gap().isBlank() || GAPS_IN_NUMBER.contains(piece.gap()));
+  }
+
+  private static boolean areWholeAndFraction(TextPiece piece, TextPiece next) {
+    return piece.endsWithDigit()
+        && FRACTION.matcher(next.text()).lookingAt()
+        && WHOLE.matcher(piece.text()).matches();
   }
 
   private static Seam seamOf(String gap, TextPiece piece, @Nullable TextPiece next) {
@@ -196,12 +229,11 @@ public final class Tokens {
     if (gap.equals(GROUP_MARK) && piece.endsWithDigit() && next.startsWithDigit()) {
       return Seam.IN_NUMBER;
     }
-    // Folding puts a space before the fraction of 1-½.
-    if (piece.endsWithDigit()
-        && (piece.gap().isBlank() || piece.gap().equals("- "))
-        && WHOLE.matcher(piece.text()).matches()
-        && FRACTION.matcher(next.text()).lookingAt()) {
+    if (beginsMixedNumber(piece, next)) {
       return Seam.IN_NUMBER;
+    }
+    if (areWholeAndFraction(piece, next) && GAPS_BEFORE_FRACTION.contains(piece.gap())) {
+      return Seam.BEFORE_FRACTION;
     }
     if (gap.isBlank()) {
       return Seam.SPACE;

@@ -18,10 +18,12 @@ public final class WholeMeasures {
 
   /**
    * The number before a fraction is no whole number if it ends a code or a fraction: M8, #8, 1/4.
+   * That of a pipe's thread is one, as in G1 1/2, and so is that of the French 1"1/2.
    */
   private static final Pattern FRACTION =
       Pattern.compile(
-          "(?:(?:(?<![\\w./#])|(?<=[\\W\\d]x|^x))(\\d{1,3})(?:-\\s*+|\\s++))?"
+          "(?:(?:(?<![\\w./#])|(?<=[\\W\\d]x|^x)|(?<=(?<!\\w)(?:g|r|rc|rp)))"
+              + "(\\d{1,3})(?:-\\s*+|\\s++|\"|''))?"
               + "(?<![\\d.])(?<!\\d/)(\\d\\d?)/(\\d\\d?)(?![./]?\\d)");
 
   private static final int MAX_WHOLE_DIGITS = 2;
@@ -80,8 +82,15 @@ public final class WholeMeasures {
         }
       }
     }
-    for (int i = 0; i < pieces.size(); i++) {
-      addWithUnit(pieces, i, measures);
+    int fractions = measures.size();
+    for (int i = 0, next = 0; i < pieces.size(); i++) {
+      int start = pieces.get(i).start();
+      while (next < fractions && measures.get(next).start < start) {
+        next++;
+      }
+      if (next == fractions || measures.get(next).start != start) {
+        addWithUnit(pieces, i, measures);
+      }
     }
     return measures;
   }

@@ -30,6 +30,9 @@ class EscapedHtmlTest extends ShopFixture {
           H&amp;amp;M                                           | h&m   | amp
           Shirt &lt;XL&gt;                                      | xl    | lt
           <p>The &lt;div&gt; element</p>                        | div   | p
+          Shirt &lt;XL&gt; Tom &amp;amp; Jerry                  | xl    | amp
+          Waist &lt;M, cotton&amp;nbsp;blend                    | blend | nbsp
+          Pen &amp;lt;Blue&amp;gt;&amp;amp;reg;                 | blue  | reg
           """)
   void isFoundByWhatItShows(String text, String shown, String hidden) {
     put("a", "'description':'%s'".formatted(text));

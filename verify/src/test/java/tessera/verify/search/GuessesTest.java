@@ -147,6 +147,39 @@ class GuessesTest extends ShopFixture {
           title | 3+1           | Set 3-1                    | GUESS
           title | 10-20         | Ages 10 – 20               | YES
           title | x 1234        | X-1234                     | YES
+          title | 2.50          | Lens •-2.50                | LIKELY
+          title | 2.50          | Lens **-2.50**             | LIKELY
+          title | -2.50         | レンズ『-2.50』                 | YES
+          title | 20            | 10%-20%                    | YES
+          title | 1/2           | Offset -½                  | LIKELY
+          title | -½            | Offset -1/2                | YES
+          title | >5kg          | Collar, dogs <5kg          | GUESS
+          title | ≤ 10 kg       | Collar, dogs ≥ 10 kg       | GUESS
+          title | <5kg          | Collar, dogs &lt; 5 kg     | YES
+          title | >5kg          | Food 5kg                   | LIKELY
+          title | 3 years       | Toys > 3 years             | YES
+          title | $50           | Gift card €50              | GUESS
+          title | $50           | Envelopes, 50 pack         | LIKELY
+          title | €50           | Gutschein 50 €             | YES
+          title | 50€           | Gift card € 50             | YES
+          title | 50            | Gift card $50              | YES
+          title | 5%            | Bend 5°                    | GUESS
+          title | 70%           | Cocoa 70 g                 | LIKELY
+          title | 70% cocoa     | 70 % cocoa                 | YES
+          title | AB-           | Patch, blood type AB+      | LIKELY
+          title | Rh+ patch     | Rh- patch                  | NO
+          title | type AB-      | Patch (type AB-)           | YES
+          title | A-            | Grade A                    | LIKELY
+          title | 2.50-         | Lens 2.50+                 | LIKELY
+          title | Tee- und Kaffee | Tee und Kaffee             | YES
+          title | 1/2"          | Valve G1 1/2"              | LIKELY
+          title | 1/2"          | Valve Rp1 1/2"             | LIKELY
+          title | 1/2           | Vanne 1"1/2                | LIKELY
+          title | 1"            | Vanne 1"1/2                | LIKELY
+          title | 1/2"          | Valve 1 - 1/2"             | LIKELY
+          title | 1/2"          | Valve 1 & 1/2"             | LIKELY
+          title | 1/2"          | Valve - 1/2"               | YES
+          title | 1-½ inch      | 1 1/2 inch                 | YES
           """)
   void aPhraseNeedsTheWordsThemselves(String field, String phrase, String text, Has has) {
     ObjectNode filter = filter(field, "phrase", phrase);
@@ -245,6 +278,20 @@ class GuessesTest extends ShopFixture {
           title | -12500        | Balance +12 500            | GUESS
           title | sph-2.50      | SPH+2.50                   | GUESS
           title | socks - 2 pk  | 2 pack of socks            | YES
+          title | >5kg collar   | Collar, dogs <5kg          | GUESS
+          title | >5 kilograms  | Collar, dogs <5kg          | GUESS
+          title | >5kg collar   | Collar, dogs > 5 kg        | YES
+          title | $50 card      | Card €50                   | GUESS
+          title | $2.5 card     | Card €2.50                 | GUESS
+          title | $2.5 card     | Card $2.50                 | YES
+          title | 1000 € card   | Card €1,000                | YES
+          title | 70% bar       | Bar 70 g                   | GUESS
+          title | 70% bar       | Bar, 70 % cocoa            | YES
+          title | AB- patch     | Patch AB+                  | GUESS
+          title | AB- patch     | Patch AB-                  | YES
+          title | 1/2 offset    | Offset -½                  | GUESS
+          title | 1/2" valve    | Valve G1 1/2"              | GUESS
+          title | 1 inch vanne  | Vanne 1"1/2                | GUESS
           """)
   void wordsTakeAGuessOnlyToShowOrSpare(String field, String words, String text, Has has) {
     ObjectNode filter = filter(field, "words", words);

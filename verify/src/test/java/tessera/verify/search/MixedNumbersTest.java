@@ -31,6 +31,9 @@ class MixedNumbersTest extends ShopFixture {
           2 cup jug        | Jug 2 cups                | Jug 2 1/2 cups
           tee 1 1/2"       | Tee 1-1/2"                | Tee 1" x 1/2"
           tee 1-1/2"       | Tee 1½"                   | Tee 1/2" x 1"
+          valve 1/2"       | Valve 1/2"                | Valve G1 1/2"
+          vanne 1/2"       | Vanne 1/2"                | Vanne 1"1/2
+          vanne 1"         | Vanne 1"                  | Vanne 1"1/2
           """)
   void theSizeThatWasAskedForIsFirst(String q, String meant, String other) {
     catalogue.apply(
