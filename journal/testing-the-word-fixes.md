@@ -30,6 +30,14 @@ The last is the price that [its fix](bugs/empty-german-field.md) names. Giving u
 
 Escaped HTML within real tags, as in `<p>&lt;table&gt;</p>`, still has its tags as words. That is what a browser shows, and what the manual says.
 
+## After the mends
+
+On real clusters, the mended pairs hold in both layouts, and all 34 titles find their listing with two partitions. These writes are still doubtful, as in 0.5.0, and have no script:
+
+- `2.50` selects a minus that may be a hyphen: "SPH-2.50", "(R)-2.50", "Lens_-2.50", "〜-2.50".
+- `table` selects a lone `&lt;table&gt;` with no closing tag or cell, which is not taken for HTML.
+- `$not` of `-2.50` selects "-02.50", which no search finds by those words. `$not` of `xl` selects `Shirt <XL> Tom &amp; Jerry`, whose size a browser hides too.
+
 ## Changed tests
 
 - **`WordsByFieldTest` was weaker.** Its Dutch rows asked only that the listing be first, which hid a second hit by "of" alone. And its German rows pasted a whole title, which is now spared anyway, so they no longer showed that the hyphen is text. The rows now paste part of a title, and name every hit.
