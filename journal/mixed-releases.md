@@ -43,4 +43,7 @@ That last check failed at first, since no search told the releases apart. Two no
 
 In the simulator a partition that answers another release's gatherer is a violation, and a tenth of the seeds with partitions now roll out. HTTP is not simulated, so `PassedReadsTest` covers the passing itself.
 
-**Not done.** A read with a member that 0.5.0 lacks gets its `invalid_request` while it is passed on, and that is not retryable. No such member exists yet. The cost of a passed read was not measured.
+**Runs that failed.** Two runs shared eight cores with other clusters, at a load of 200 on 32. In one a write found no primary for 60 s, and in the other a cluster was not healthy in 90 s, at the same moment.
+Nodes of 0.5.0 were deposing each other there before any was upgraded, so starvation is the likely cause. Both passed on a less busy machine, unchanged.
+
+**Not done.** An old node that can no longer answer stays ready until the next write, since its common seq is still fresh. A read with a member that 0.5.0 lacks gets its `invalid_request` while it is passed on, and that is not retryable. No such member exists yet. The cost of a passed read was not measured.
