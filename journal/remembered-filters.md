@@ -43,6 +43,7 @@ is still known takes its put. So the manual says to drop the whole message.
 
 A put that is newer than every filter makes no look-up. When the others were timed, the row of sets of fields proved too slow and too small, and [a trie](bugs/remembered-filters-refuse-writes.md) took its place.
 [The same check](testing-attributes-and-filters.md) found what an `if`, a backfill and a late patch do to these rules.
+Since then [a put that is kept out is held whole](bugs/late-patch-after-kept-out-put.md), and a field that a newer patch has changed no longer counts with the put's value.
 
 ## Tests
 

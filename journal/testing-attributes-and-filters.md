@@ -11,7 +11,7 @@ and the command line, with one partition and with two. Each wrong answer and ref
 | [A delete's `if` was not remembered with its filter](bugs/remembered-filter-ignores-if.md) | Mended |
 | [Puts and deletes were refused or slow, and `all` was not remembered](bugs/remembered-filters-refuse-writes.md) | Mended |
 | The changelog said to send old patches of `specs.colour` again. With their versions they were `stale`. | It now says `or_equal`, which works. |
-| [A late patch does not bring back a put that was kept out](bugs/late-patch-after-kept-out-put.md) | Open |
+| [A late patch does not bring back a put that was kept out](bugs/late-patch-after-kept-out-put.md) | Mended later, by another model, which also read these fixes |
 
 The oracle had the first two and the gap for `all`, since its rules were written with the product's. They showed by asking which requests 0.5.0 took and this release does not.
 

@@ -1,4 +1,4 @@
-"""A remembered filter keeps a late put out, and the older patch that takes its listing out of the filter then finds none.
+"""A remembered filter keeps a late put out, and the older patch that takes its listing out of the filter then found none.
 
 In the order of their versions the listing stays. The control sends the patch before the put."""
 from rig import ARGUMENTS, CONTROL, main

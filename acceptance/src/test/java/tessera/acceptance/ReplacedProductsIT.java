@@ -28,6 +28,10 @@ class ReplacedProductsIT {
       {"rank": "sold", "fields": {"sold": {"type": "integer"}, "product": {"type": "keyword"}, "specs": {"type": "attributes"}}}
       """;
 
+  /** It is kept out until the last cluster gets the patch that moved it in time. */
+  private static final String MOVED =
+      "'id':'c','product':'%s','sold':3,'specs':{'colour':'red','fit':'wide'},'notes':[{'n':1.50}]";
+
   private int clusters;
 
   @TempDir(cleanup = ON_SUCCESS)
@@ -49,6 +53,8 @@ class ReplacedProductsIT {
       write(client, messages(30, "S"));
       write(client, "{'patch':{'id':'a','specs.colour':'red'},'version':30}");
       write(client, "{'put':{'id':'b','specs.colour':7},'misfits':['specs.colour']}");
+      write(client, "{'put':{" + MOVED.formatted("p0") + "},'version':10}");
+      write(client, "{'patch':{'id':'c','specs.fit':'slim'},'version':40}");
       assertKeptOut(client);
       tessera(0, "backup", "take", "--to", client.address(), "--dir", shelf);
     }
@@ -70,6 +76,11 @@ class ReplacedProductsIT {
       write(client, messages(31, "S", "M"));
       assertThat(export(client).filter(line -> line.path("listing").has("product")))
           .hasSize(2 * PRODUCTS);
+
+      write(client, "{'patch':{'id':'c','product':'q'},'version':20}");
+      String moved = MOVED.formatted("q").replace("'wide'", "'slim'").replace('\'', '"');
+      assertThat(export(client).map(line -> line.path("listing")))
+          .contains(Json.parse("{" + moved + "}"));
     }
   }
 

@@ -139,8 +139,9 @@ class DeletedFiltersTest {
     assertThat(ids()).containsExactly("x");
   }
 
+  /** The third stays, since its patch may have replaced one of version 2, as in the first. */
   @ParameterizedTest
-  @CsvSource({"p,q,2,true", "q,p,2,false", "p,q,4,false", "p,p,4,false", "q,p,4,true"})
+  @CsvSource({"p,q,2,true", "q,p,2,false", "p,q,4,true", "p,p,4,false", "q,p,4,true"})
   void whatCountsIsTheProductAtTheVersionOfTheDelete(
       String ofPut, String ofPatch, long patchVersion, boolean exists) {
     save(message("p", 3));

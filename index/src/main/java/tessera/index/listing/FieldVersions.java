@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,9 +30,10 @@ import tessera.index.schema.Schema;
  * newer patches have set. Immutable.
  *
  * <pre>
- * versions = whole origin? field*             whole is zigzag, -1 if no put or delete had a version, -2 if early
+ * versions = whole origin? field* kept?       whole is zigzag, -1 if no put or delete had a version, -2 if early
  * field    = tag name? above value origin?    tag and name as in a {@link StoredMember}; its version above whole or 0
  * origin   = 254 {@link Origin}               from log format 5
+ * kept     = {@link KeptOutPut}               from log format 6
  * </pre>
  *
  * A value is there only while the listing is absent: deleted, or not yet put. A put that arrives
@@ -58,9 +59,32 @@ public final class FieldVersions {
   /** By name, since a field outside the schema may come to be in it. */
   private final SortedMap<String, Newer> newer;
 
+  /** Versions that are made from these lack it, until it is {@linkplain #keeping given} again. */
+  private final @Nullable KeptOutPut keptOut;
+
   private FieldVersions(Stamp whole, SortedMap<String, Newer> newer) {
+    this(whole, newer, null);
+  }
+
+  private FieldVersions(Stamp whole, SortedMap<String, Newer> newer, @Nullable KeptOutPut keptOut) {
     this.whole = whole;
     this.newer = newer;
+    this.keptOut = keptOut;
+  }
+
+  public @Nullable KeptOutPut keptOut() {
+    return keptOut;
+  }
+
+  /** With their last put, less the members for which they hold a newer value. */
+  public FieldVersions keeping(@Nullable KeptOutPut put) {
+    Predicate<String> isHeld = it -> newer.containsKey(it) && matters(newer.get(it).stamp, whole);
+    return new FieldVersions(whole, newer, put == null ? null : put.without(isHeld));
+  }
+
+  /** Whether a patch has given a field a version above this one. */
+  public boolean hasFieldAbove(long version) {
+    return ofFields().anyMatch(own -> own > version);
   }
 
   /** As an export gives them, with no values. Names are escaped for JSON. */
@@ -256,19 +280,31 @@ public final class FieldVersions {
 
   /** The size of the values that it holds. */
   public long heldBytes() {
-    return newer.values().stream().mapToLong(field -> field.value.length).sum();
+    return newer.values().stream().mapToLong(field -> field.value.length).sum()
+        + (keptOut == null ? 0 : keptOut.sizeBytes());
   }
 
   /** The size of the JSON of a listing that has just those values and an id of this length. */
   public long heldAsListingBytes(int idBytes) {
     long bytes = "{\"id\":\"\"}".length() + (long) idBytes;
-    for (Map.Entry<String, Newer> field : newer.entrySet()) {
-      int valueBytes = field.getValue().value.length;
-      if (valueBytes > 0) {
-        bytes += ",\"\":".length() + new BytesRef(field.getKey()).length + valueBytes;
-      }
+    for (Map.Entry<String, BytesRef> held : heldValues(_ -> true).entrySet()) {
+      bytes += ",\"\":".length() + new BytesRef(held.getKey()).length + held.getValue().length;
     }
     return bytes;
+  }
+
+  private Map<String, BytesRef> heldValues(Predicate<Newer> counts) {
+    Map<String, BytesRef> values = new TreeMap<>();
+    if (keptOut != null) {
+      keptOut.forEach(values::put);
+    }
+    newer.forEach(
+        (name, field) -> {
+          if (field.value.length > 0 && counts.test(field)) {
+            values.put(name, field.value);
+          }
+        });
+    return values;
   }
 
   /**
@@ -356,9 +392,9 @@ public final class FieldVersions {
     return hasWhole() ? whole.version() : ofFields().min().orElse(Operation.UNVERSIONED);
   }
 
-  /** The greatest version of any field. */
+  /** The greatest version of any field, or of the filter that keeps their put out. */
   public long newest() {
-    return ofFields().reduce(whole.version(), Math::max);
+    return ofFields().reduce(keptOut == null ? whole.version() : keptOut.version(), Math::max);
   }
 
   private LongStream ofFields() {
@@ -452,38 +488,14 @@ public final class FieldVersions {
 
   /** As an export gives them. */
   public String toJson(boolean deleted) {
-    var members = new StringJoiner(",", "{", "}");
-    var fields = new StringJoiner(",", "\"fields\":{", "}").setEmptyValue("");
-    var origins = new StringJoiner(",", "\"origins\":{", "}").setEmptyValue("");
-    var held = new StringJoiner(",", "\"held\":{", "}").setEmptyValue("");
-    newer.forEach(
-        (name, field) -> {
-          if (matters(field.stamp, whole)) {
-            fields.add("\"" + name + "\":" + field.stamp.version());
-            if (field.stamp.origin() != null) {
-              origins.add(originAsJson(name, field.stamp));
-            }
-            if (field.value.length > 0) {
-              held.add("\"" + name + "\":" + field.value.utf8ToString());
-            }
-          }
-        });
-    Stream.of(
-            deleted ? "\"deleted\":true" : "",
-            deleted && isEarly() ? "\"early\":true" : "",
-            hasWhole() ? "\"whole\":" + whole.version() : "",
-            originAsJson("origin", whole),
-            fields.toString(),
-            origins.toString(),
-            held.toString())
-        .filter(member -> !member.isEmpty())
-        .forEach(members::add);
-    return members.toString();
-  }
-
-  private static String originAsJson(String name, Stamp stamp) {
-    Origin origin = stamp.origin();
-    return origin == null ? "" : "\"" + name + "\":\"" + origin.toText() + '"';
+    Predicate<Newer> isGiven = field -> matters(field.stamp, whole);
+    Map<String, Stamp> stamps = new TreeMap<>();
+    newer.forEach((name, field) -> stamps.put(name, field.stamp));
+    stamps.values().removeIf(stamp -> !matters(stamp, whole));
+    if (keptOut != null) {
+      stamps.put(KeptOutPut.EXPORTED_AS, new Stamp(keptOut.version(), null));
+    }
+    return ExportedVersions.toJson(deleted, isEarly(), whole, stamps, heldValues(isGiven));
   }
 
   public byte[] encode(Schema schema) {
@@ -504,6 +516,9 @@ public final class FieldVersions {
         out.writeBytes(value.bytes, value.offset, value.length);
         encodeOrigin(each.getValue().stamp, out);
       }
+      if (keptOut != null) {
+        keptOut.encode(out);
+      }
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
@@ -518,6 +533,9 @@ public final class FieldVersions {
       Stamp whole = new Stamp(in.readZLong(), decodeOrigin(in, bytes));
       while (!in.eof()) {
         int tag = Byte.toUnsignedInt(in.readByte());
+        if (tag == KeptOutPut.TAG) {
+          return new FieldVersions(whole, newer, KeptOutPut.decode(in));
+        }
         String name = tag == StoredMember.NAMED ? in.readString() : schema.fields().get(tag).name();
         long version = Math.max(whole.version(), 0) + in.readVLong();
         byte[] value = new byte[in.readVInt()];

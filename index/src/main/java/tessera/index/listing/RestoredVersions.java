@@ -26,6 +26,7 @@ final class RestoredVersions {
   private final Map<String, Origin> origins = new HashMap<>();
   private @Nullable Origin origin;
   private long whole = Operation.UNVERSIONED;
+  private long keptOutBy = Operation.UNVERSIONED;
   private boolean isDeleted;
   private boolean isEarly;
 
@@ -53,6 +54,9 @@ final class RestoredVersions {
     require(
         (origin == null || whole >= 0) && fields.keySet().containsAll(origins.keySet()),
         "has an origin only for a version");
+    require(
+        keptOutBy < 0 || (isDeleted && whole >= 0 && whole < keptOutBy),
+        "cannot give the id a version, but beside \"deleted\" and above a \"whole\"");
     require(isDeleted || !hasHeld, "has \"held\" only beside \"deleted\"");
     require(
         !isEarly || (isDeleted && whole == Operation.UNVERSIONED && !fields.isEmpty()),
@@ -73,6 +77,7 @@ final class RestoredVersions {
     fields.forEach((name, version) -> stamps.put(name, new Stamp(version, origins.get(name))));
     FieldVersions versions = FieldVersions.of(whole(), isEarly, stamps);
     return (isDeleted ? versions.holdingByName(members, schema) : versions.holding(members, schema))
+        .keeping(keptOutBy < 0 ? null : KeptOutPut.of(members, keptOutBy, schema))
         .encode(schema);
   }
 
@@ -80,7 +85,10 @@ final class RestoredVersions {
     require(parser.nextToken() == JsonToken.START_OBJECT, "must have an object as its \"fields\"");
     long leastBytes = 0;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      require(!name.equals("id"), "cannot give the id a version");
+      if (name.equals(KeptOutPut.EXPORTED_AS)) {
+        keptOutBy = readVersion(name);
+        continue;
+      }
       ValueChecker.requireWholeCharacters(name, name);
       fields.put(StoredMember.escape(name), readVersion(name));
       leastBytes += schema.field(name).isPresent() ? 0 : LEAST_FIELD_BYTES + name.length();

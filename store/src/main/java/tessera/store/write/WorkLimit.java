@@ -62,10 +62,11 @@ public final class WorkLimit {
     spend(BUILT_BYTE_COST * bytes);
   }
 
-  /** A put that has been given newer fields is analysed again, with those. */
+  /** A put that has been given newer fields, or that a patch brings back, is analysed then. */
   public void amend(Operation sent, Operation admitted, Schema schema) {
-    if (sent instanceof Operation.Put before && admitted instanceof Operation.Put after) {
-      long addedBytes = (long) after.listing().stored().length - before.listing().stored().length;
+    if (admitted instanceof Operation.Put after) {
+      long sentBytes = sent instanceof Operation.Put before ? before.listing().stored().length : 0;
+      long addedBytes = after.listing().stored().length - sentBytes;
       spend(BUILT_BYTE_COST * Math.max(0, addedBytes));
       analyse(after.listing(), schema);
     }

@@ -294,8 +294,14 @@ public final class Oracle {
         noteIfMissing(line);
         Stamps stamps = stampsById.get(id);
         boolean isBackfill = stamps != null && stamps.tiesWith(line.version);
-        if (!runPlain(dependent == null ? line : resolve(dependent, id))
-            || (!isBackfill && deleteIfFiltered(line, /* isRestore= */ false))) {
+        boolean isNewer = runPlain(dependent == null ? line : resolve(dependent, id));
+        if (stamps != null
+            && line.verb.equals("patch")
+            && line.mayBeHeld()
+            && stamps.precedesFilter(line.version.orElse(-1))
+            && bringBack(stamps, line)) {
+          missing.removeLast();
+        } else if (!isNewer || (!isBackfill && deleteIfFiltered(line, /* isRestore= */ false))) {
           stale.add(id);
         }
         return;
@@ -319,25 +325,46 @@ public final class Oracle {
       if (!put.verb.equals("put") || put.version.isEmpty()) {
         return false;
       }
-      Schema schema = schemaAt(seq);
       Item listing = Objects.requireNonNull(find(seq, put.members.id()));
-      Item sent = attributes().gathered(put.members, put.names);
-      Stamps stamps = Objects.requireNonNull(stampsById.get(listing.id()));
       boolean isSelected =
-          filters.anyAbove(
-              put.version.getAsLong(),
-              isRestore,
-              (wanted, version) -> {
-                boolean isPatchedSince = stamps.of(wanted.name(), attributes()) >= version;
-                return !(isPatchedSince && isRestore)
-                    && Filters.ofWrite(schema)
-                        .entry(wanted.name(), wanted.value())
-                        .test(under(schema, isPatchedSince ? sent : listing));
-              });
+          isKeptOut(listing, isRestore ? null : attributes().gathered(put.members, put.names));
       if (isSelected) {
         apply("delete", List.of(), listing, listing);
       }
       return isSelected;
+    }
+
+    /** After a patch from before the filter that kept a put out, judges that put again. */
+    private boolean bringBack(Stamps stamps, @Nullable Line patch) {
+      Item listing = Objects.requireNonNull(stamps.held);
+      Item then =
+          patch == null ? listing : attributes().patched(listing, patch.names, patch.members);
+      boolean comesBack = stamps.keptOutBy >= floor && !isKeptOut(listing, then);
+      if (comesBack) {
+        addVersion(listing, listing);
+      }
+      return comesBack;
+    }
+
+    /**
+     * Notes the oldest filter that selects it. Of a field that has been patched since that filter,
+     * a value counts if it has it now and had it at some time before, as {@code earlier} tells.
+     */
+    private boolean isKeptOut(Item listing, @Nullable Item earlier) {
+      Schema schema = schemaAt(seq);
+      Stamps stamps = Objects.requireNonNull(stampsById.get(listing.id()));
+      OptionalLong oldest =
+          filters.oldestAbove(
+              stamps.ofEveryField(),
+              /* isRestore= */ earlier == null,
+              (wanted, version) -> {
+                var has = Filters.ofWrite(schema).entry(wanted.name(), wanted.value());
+                return has.test(under(schema, listing))
+                    && (stamps.of(wanted.name(), attributes()) < version
+                        || (earlier != null && has.test(under(schema, earlier))));
+              });
+      stamps.keptOutBy = oldest.orElse(-1);
+      return oldest.isPresent();
     }
 
     private Line resolve(DependentLine dependent, String id) {
@@ -375,6 +402,7 @@ public final class Oracle {
       isRefused |= existed && restore.needsAbsence();
       boolean isNewer = false;
       if (canBeJudged(line)) {
+        List<Long> patches = stampsById.getOrDefault(id, new Stamps()).ofPatches();
         boolean isFirstNewer = !line.steps.isEmpty() && runPlain(line.steps.getFirst());
         isNewer = isFirstNewer;
         Item given = isFirstNewer && keepsNoField(line.steps.getFirst()) ? find(seq, id) : null;
@@ -385,12 +413,35 @@ public final class Oracle {
           // Its patches are in it already. That of an attribute would take an empty object away.
           addVersion(given, given);
         }
+        Stamps stamps = stampsById.getOrDefault(id, new Stamps());
+        if (isFirstNewer && restore.keptOutBy() >= 0) {
+          stamps.keptOutBy = restore.keptOutBy();
+          Item put = Item.of(restore.keptOut(), last, vocabulary);
+          List<String> newer = stamps.notOlderThan(stamps.ofEveryField() + 1);
+          stamps.held =
+              attributes().patched(put, newer, Objects.requireNonNullElse(stamps.held, put));
+        } else if (!isFirstNewer) {
+          patches =
+              line.steps.stream()
+                  .filter(step -> step.verb.equals("patch"))
+                  .map(step -> step.version.orElseThrow())
+                  .toList();
+        }
+        if (isNewer
+            && stamps.keptOutBy >= 0
+            && patches.stream().anyMatch(version -> version > stamps.ofEveryField())
+            && bringBack(stamps, null)
+            && !existed
+            && restore.isOfAbsentListing()) {
+          missing.removeLast();
+        }
         isNewer &=
             !(isFirstNewer && deleteIfFiltered(line.steps.getFirst(), /* isRestore= */ true));
       } else {
         isRefused |=
             existed
                 || !restore.isOfAbsentListing()
+                || restore.keptOutBy() >= floor
                 || !line.steps.stream().allMatch(step -> step.isBelow(floor));
       }
       if (!isNewer || (!restore.isOfAbsentListing() && find(seq, id) == null)) {
@@ -415,10 +466,14 @@ public final class Oracle {
       if (line.forgets) {
         stampsById.remove(id);
       }
-      if (line.version().isPresent()) {
-        return applyIfNewer(line, line.version().getAsLong(), current);
+      if (line.version().isEmpty()) {
+        apply(line.verb(), line.names(), line.members(), current);
+      } else if (!applyIfNewer(line, line.version().getAsLong(), current)) {
+        return false;
       }
-      apply(line.verb(), line.names(), line.members(), current);
+      if (!line.verb.equals("patch") && stampsById.containsKey(id)) {
+        stampsById.get(id).keptOutBy = -1;
+      }
       return true;
     }
   }

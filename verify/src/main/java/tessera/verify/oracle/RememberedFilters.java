@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -47,15 +48,18 @@ final class RememberedFilters {
     filters.values().removeIf(newest -> newest.ofAll < floor);
   }
 
-  /** Whether one above a version holds, given whether a listing had a value just below another. */
-  boolean anyAbove(long version, boolean isRestore, BiPredicate<Wanted, Long> had) {
+  /** The oldest above a version that holds, given whether a listing had a value just below one. */
+  OptionalLong oldestAbove(long version, boolean isRestore, BiPredicate<Wanted, Long> had) {
     return filters.entrySet().stream()
-        .anyMatch(
+        .mapToLong(
             filter -> {
               long own = isRestore ? filter.getValue().ofDeletes : filter.getValue().ofAll;
-              return own > version
-                  && filter.getKey().stream().allMatch(each -> had.test(each, own));
-            });
+              return own > version && filter.getKey().stream().allMatch(each -> had.test(each, own))
+                  ? own
+                  : -1;
+            })
+        .filter(own -> own >= 0)
+        .min();
   }
 
   private static List<Set<Wanted>> alternatives(JsonNode filter, Schema schema) {

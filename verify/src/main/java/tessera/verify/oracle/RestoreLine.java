@@ -20,6 +20,18 @@ record RestoreLine(ObjectNode json) {
         && !versions().path("early").asBoolean(false);
   }
 
+  /** The version of the filter that kept its put out, or -1. */
+  long keptOutBy() {
+    return versions().path("fields").path("id").asLong(-1);
+  }
+
+  /** That put's listing, without the fields that have been patched. */
+  ObjectNode keptOut() {
+    ObjectNode listing = values();
+    steps().forEach(step -> listing.remove(step.path("patch").propertyNames()));
+    return listing.setAll(justTheId());
+  }
+
   /** Its listing, with any held values. */
   ObjectNode values() {
     ObjectNode values = json.path("restore").asObject().deepCopy();
@@ -44,7 +56,8 @@ record RestoreLine(ObjectNode json) {
             .propertyStream()
             .sorted(comparing(each -> !each.getKey().contains(".")))
             .toList()) {
-      if (whole == null || field.getValue().longValue() > whole.longValue()) {
+      if (!field.getKey().equals("id")
+          && (whole == null || field.getValue().longValue() > whole.longValue())) {
         String[] path = field.getKey().split("\\.", 2);
         JsonNode value =
             path.length == 1 || isOfAbsentListing()

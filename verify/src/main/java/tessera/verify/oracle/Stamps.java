@@ -15,10 +15,14 @@ final class Stamps {
   /** While the id is absent, what it last held, with the patches that have come since. */
   @Nullable Item held;
 
+  /** The version of the oldest filter that keeps its last put out, or -1. */
+  long keptOutBy = -1;
+
   Stamps copy() {
     Stamps copy = new Stamps();
     copy.ofEveryField = ofEveryField;
     copy.held = held;
+    copy.keptOutBy = keptOutBy;
     copy.byField.putAll(byField);
     return copy;
   }
@@ -32,8 +36,23 @@ final class Stamps {
     return version.equals(OptionalLong.of(ofEveryField));
   }
 
+  long ofEveryField() {
+    return ofEveryField;
+  }
+
+  /** Whether a patch of this version belongs between a put that is kept out and its filter. */
+  boolean precedesFilter(long version) {
+    return ofEveryField < version && version < keptOutBy;
+  }
+
+  List<Long> ofPatches() {
+    return List.copyOf(byField.values());
+  }
+
   boolean areAllBelow(long floor) {
-    return ofEveryField < floor && byField.values().stream().allMatch(version -> version < floor);
+    return ofEveryField < floor
+        && keptOutBy < floor
+        && byField.values().stream().allMatch(version -> version < floor);
   }
 
   /** Those of a patch's fields in which it is newer. */

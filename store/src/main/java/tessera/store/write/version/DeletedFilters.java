@@ -8,9 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.ExactFilter;
 import tessera.index.listing.FieldVersions;
@@ -126,7 +128,7 @@ public final class DeletedFilters {
   }
 
   /**
-   * Whether a newer delete would have selected a put's listing, had the put come in time. It goes
+   * The oldest newer delete that would have selected a put's listing, had it come in time. It goes
    * down the trie level by level, and only along branches that the listing's values lead to.
    *
    * @param admitted the put with the values of newer patches. Each counts from its version on.
@@ -135,15 +137,16 @@ public final class DeletedFilters {
    * @param versions those of the listing after the put
    * @param beforeLookUps hears how many there will be from each branch but the root, and may throw
    */
-  boolean select(
+  OptionalLong select(
       Operation.Put admitted,
       @Nullable Listing sent,
       FieldVersions versions,
       IntConsumer beforeLookUps) {
     long own = versions.wholeVersion();
     if (newest <= own) {
-      return false;
+      return OptionalLong.empty();
     }
+    LongStream.Builder selecting = LongStream.builder();
     var values = new ValueHistory(admitted.listing(), sent, versions, schema);
     List<Place> places = placesAfter(ExactFilter.ALL, firstSteps, own, values);
     while (!places.isEmpty()) {
@@ -161,13 +164,13 @@ public final class DeletedFilters {
           FieldVersions row = rowAt(admitted.line(), keys.get(i), found);
           long version = sent == null ? row.wholeVersion() : row.newest();
           if (version > own && values.hadAll(filter.values(), version)) {
-            return true;
+            selecting.add(version);
           }
         }
       }
       places = deeper;
     }
-    return false;
+    return selecting.build().min();
   }
 
   private static List<Place> placesAfter(
@@ -177,7 +180,7 @@ public final class DeletedFilters {
       if (step.newest() > version && step.group().isEmpty()) {
         places.add(new Place(from, false));
       } else if (step.newest() > version) {
-        values.everIn(step.group()).stream()
+        values.valuesIn(step.group()).stream()
             .filter(from::canGoOnWith)
             .forEach(value -> places.add(new Place(from.and(value), !step.isLast())));
       }

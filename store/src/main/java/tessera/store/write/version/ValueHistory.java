@@ -23,7 +23,6 @@ final class ValueHistory {
   // Of the fields that have been read.
   private final Set<String> fields = new HashSet<>();
   private final Set<ExactValue> earlier = new HashSet<>();
-  private final Set<ExactValue> later = new HashSet<>();
   private final Map<String, Set<ExactValue>> byGroup = new HashMap<>();
 
   /** {@code sent} is the listing without the patches, if that is known. */
@@ -34,8 +33,8 @@ final class ValueHistory {
     this.schema = schema;
   }
 
-  /** Those that it has had in a {@linkplain ExactValue#group group}. */
-  Set<ExactValue> everIn(String group) {
+  /** Those that it has with the patches, in a {@linkplain ExactValue#group group}. */
+  Set<ExactValue> valuesIn(String group) {
     String name = ExactValue.fieldOf(group);
     if (fields.add(name)) {
       schema.field(name).ifPresent(this::read);
@@ -43,22 +42,23 @@ final class ValueHistory {
     return byGroup.getOrDefault(group, Set.of());
   }
 
-  /** Whether it had each just before a version. Takes values that {@link #everIn} gave. */
+  /**
+   * Whether it had each just before a version. Takes values that {@link #valuesIn} gave. A patch
+   * since then may have replaced one from before, so such a value must also be the put's.
+   */
   boolean hadAll(List<ExactValue> values, long version) {
     return values.stream()
-        .allMatch(
-            it -> (versions.versionOf(it.name(), schema) < version ? later : earlier).contains(it));
+        .allMatch(it -> versions.versionOf(it.name(), schema) < version || earlier.contains(it));
   }
 
   private void read(Field field) {
-    ExactValue.allOf(patched, field).forEach(value -> add(value, later));
+    ExactValue.allOf(patched, field).forEach(this::add);
     if (sent != null) {
-      ExactValue.allOf(sent, field).forEach(value -> add(value, earlier));
+      ExactValue.allOf(sent, field).forEach(earlier::add);
     }
   }
 
-  private void add(ExactValue value, Set<ExactValue> period) {
-    period.add(value);
+  private void add(ExactValue value) {
     byGroup.computeIfAbsent(value.group(), _ -> new LinkedHashSet<>()).add(value);
   }
 }

@@ -118,7 +118,8 @@ public final class VersionTable {
       return new Found(place, row.length);
     }
     Entry entry = remembered(place.with(FieldVersions.decode(row, schema), place.deleteRank));
-    return row.length > MAX_HELD_ROW_BYTES && entry.versions.hasNewerFields()
+    return row.length > MAX_HELD_ROW_BYTES
+            && (entry.versions.hasNewerFields() || entry.versions.keptOut() != null)
         ? new Found(place, row.length)
         : new Found(entry, 0);
   }

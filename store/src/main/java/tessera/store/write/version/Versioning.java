@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.FieldVersions;
+import tessera.index.listing.KeptOutPut;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
@@ -213,7 +215,8 @@ public final class Versioning {
     private final Map<ListingId, Written> own = new LinkedHashMap<>();
     private long sizeBytes;
     private long rowBytes;
-    private @Nullable Operation keptOut;
+    private @Nullable Operation lostTie;
+    private boolean broughtBack;
     private long absentBytes;
     private final DeletedFilters filters;
     private long filterLookUps;
@@ -245,7 +248,8 @@ public final class Versioning {
 
     /**
      * What the operation comes to, or null if it changes no listing for being too old. A put comes
-     * to a delete if a newer one by filter would have selected it.
+     * to a delete if a newer one by filter would have selected it, and a patch to that put if it
+     * takes the listing out of the filter.
      *
      * @param listing gives the listing as it is, or is null if there is none
      */
@@ -258,17 +262,15 @@ public final class Versioning {
       }
       byte[] restored = line.restored();
       long bytesBefore = sizeBytes;
+      broughtBack = false;
       Operation admitted =
           restored == null
               ? judge(line, now, listing)
               : restore(line, FieldVersions.decode(new BytesRef(restored), schema), now, listing);
-      if (admitted instanceof Operation.Put put && isDeletedByFilter(line, put, now)) {
-        // It keeps its own version, so that a put which takes it out of the filter is still newer.
-        Entry entry = entryOf(line.id());
-        write(line, entry.with(holding(entry.versions(), put::listing), deleteRank));
-        if (now.deleteRank() == NOT_DELETED) {
-          countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
-        }
+      if (broughtBack) {
+        return admitted;
+      } else if (admitted instanceof Operation.Put put && isKeptOut(line, put, now)) {
+        countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
         return listing == null
             ? null
             : new Operation.Delete(put.line(), put.version(), false, put.origin(), put.id());
@@ -285,13 +287,24 @@ public final class Versioning {
     }
 
     /** A backfill is not: the filters have met its listing at that version, and left it. */
-    private boolean isDeletedByFilter(Batch.Line line, Operation.Put admitted, Entry before) {
+    private boolean isKeptOut(Batch.Line line, Operation.Put admitted, Entry before) {
       return admitted.version() != UNVERSIONED
           && !(admitted.orEqual() && admitted.version() == before.versions().wholeVersion())
-          && filters.select(
+          && keepOutIfSelected(
+              line,
               admitted,
-              line.restored() == null ? ((Operation.Put) line.operation()).listing() : null,
-              entryOf(line.id()).versions(),
+              line.restored() == null ? ((Operation.Put) line.operation()).listing() : null);
+    }
+
+    /** It keeps its own version, so that a put which takes it out of the filter is still newer. */
+    private boolean keepOutIfSelected(
+        Batch.Line line, Operation.Put admitted, @Nullable Listing sent) {
+      Entry entry = entryOf(line.id());
+      OptionalLong oldest =
+          filters.select(
+              admitted,
+              sent,
+              entry.versions(),
               count -> {
                 if ((filterLookUps += count) > MAX_FILTER_LOOK_UPS) {
                   throw Refusal.Code.TOO_LARGE.because(
@@ -299,6 +312,39 @@ public final class Versioning {
                           .formatted(admitted.line()));
                 }
               });
+      if (oldest.isPresent()) {
+        KeptOutPut put = KeptOutPut.of(admitted.listing(), oldest.getAsLong(), schema);
+        FieldVersions next = entry.versions();
+        boolean holdsValues = entry.deleteRank() != NOT_DELETED;
+        hold(line, entry, (holdsValues ? next : holding(next, admitted::listing)).keeping(put));
+      }
+      return oldest.isPresent();
+    }
+
+    /**
+     * Judges a put that was kept out again, for a patch that may be older than its filter. Gives
+     * the put if no filter selects it now. The floor ends this, as it does that filter.
+     */
+    private Optional<Operation> bringBack(Batch.Line line, KeptOutPut kept) {
+      Operation late = line.operation();
+      Entry entry = entryOf(line.id());
+      FieldVersions versions = entry.versions();
+      if (kept.version() < table.floor()) {
+        return Optional.empty();
+      }
+      Listing held = kept.listing(late.id(), schema);
+      Operation.Put put =
+          versions.amended(
+              new Operation.Put(late.line(), versions.wholeVersion(), false, null, held), schema);
+      // Even where a newer patch has made it stale, it tells what the filter would have met.
+      Listing then = late instanceof Operation.Patch it ? put.listing().patched(it) : put.listing();
+      if (keepOutIfSelected(line, put, then)) {
+        return Optional.empty();
+      }
+      limit.admitNewListing(late.line());
+      write(line, entry.with(versions.withoutValues(), NOT_DELETED));
+      broughtBack = true;
+      return Optional.of(put);
     }
 
     private void countIfRemembered(Batch.Line line, long addedBytes, boolean existed) {
@@ -327,10 +373,11 @@ public final class Versioning {
         throw Refusal.Code.INVALID_REQUEST.because(
             "line " + operation.line() + ": " + conflict.get());
       }
+      KeptOutPut kept = now.versions().keptOut();
       Optional<FieldVersions> passed = now.versions().passedBy(operation, listing != null, schema);
       if (passed.isPresent()) {
-        keptOut = now.versions().wholeHasOrigin() ? null : operation;
-        now = now.with(passed.get(), now.deleteRank());
+        lostTie = now.versions().wholeHasOrigin() ? null : operation;
+        now = now.with(passed.get().keeping(kept), now.deleteRank());
         write(line, now);
       }
       boolean winsTies = operation.orEqual() && listing != null;
@@ -345,7 +392,13 @@ public final class Versioning {
           return next.amended(admitted.get(), listing, schema);
         } else if (admitted.isPresent() && line.rule() == null) {
           // One with an "if" is not held: that has not seen the listing for which it is meant.
-          hold(line, now, now.versions().holdingAlso(admitted.get(), schema));
+          hold(line, now, now.versions().holdingAlso(admitted.get(), schema).keeping(kept));
+        }
+        if (kept != null
+            && line.rule() == null
+            && patch.version() < kept.version()
+            && now.versions().admits(patch.stamp(), false)) {
+          return bringBack(line, kept).orElse(admitted.orElse(null));
         }
         return admitted.orElse(null);
       }
@@ -369,7 +422,7 @@ public final class Versioning {
 
     /** Whether the last operation needed a listing. A put does if it tied with another writer. */
     public boolean neededListing(Operation operation) {
-      return !(operation instanceof Operation.Put) || operation.equals(keptOut);
+      return operation instanceof Operation.Put ? operation.equals(lostTie) : !broughtBack;
     }
 
     /** How many bytes of rows it has read or made since the last call. */
@@ -391,6 +444,9 @@ public final class Versioning {
         Batch.Line line, FieldVersions restored, Entry now, @Nullable Supplier<Listing> listing) {
       Operation whole = line.operation();
       boolean isPut = whole instanceof Operation.Put;
+      if (!hasSixthLog && restored.keptOut() != null) {
+        throw Formats.needsThisRelease("a put that a filter keeps out");
+      }
       boolean applies = restored.hasWhole() ? now.versions().admits(whole.stamp(), false) : isPut;
       if (!restored.hasWhole() && !isPut && !restored.isEarly() && listing != null) {
         throw refusal(
@@ -418,12 +474,19 @@ public final class Versioning {
       FieldVersions next = own.holdingAlso(newer, schema);
       if (applies ? !isPut : listing == null) {
         next = restored.isEarly() ? next : next.afterUnversioned();
-        if (own.hasNewerFields() && newer.hasNewerFields()) {
-          hold(line, now, next);
+        KeptOutPut kept = (applies ? restored : own).keptOut();
+        if (kept != null || (own.hasNewerFields() && newer.hasNewerFields())) {
+          hold(line, now, next.keeping(kept));
         } else {
           write(line, now.with(next, deleteRank));
         }
-        return isPut || isStale ? null : whole;
+        Operation result = isPut || isStale ? null : whole;
+        // The put and a late patch may meet here, one from the export and one from the cluster.
+        // A newer patch may have replaced that one.
+        FieldVersions other = applies ? now.versions() : restored;
+        return kept != null && other.hasFieldAbove(next.wholeVersion())
+            ? bringBack(line, kept).orElse(result)
+            : result;
       }
       write(line, now.with(next.afterUnversioned().withoutValues(), NOT_DELETED));
       if (!applies) {
@@ -453,12 +516,15 @@ public final class Versioning {
           .at("line " + line.operation().line() + ": listing " + id);
     }
 
-    /** Keeps a patch that may have overtaken its put. */
+    /** Keeps a patch that may have overtaken its put, or a put that a patch may bring back. */
     private void hold(Batch.Line line, Entry now, FieldVersions next) {
       if (next.heldAsListingBytes(line.id().bytes().length) > OperationReader.MAX_LISTING_BYTES) {
         throw Refusal.Code.TOO_LARGE.because(
-            "line %d: the patches that wait for this listing's put would pass %d bytes"
-                .formatted(line.operation().line(), OperationReader.MAX_LISTING_BYTES));
+            "line %d: the patches that wait for this listing's put would pass %d bytes%s"
+                .formatted(
+                    line.operation().line(),
+                    OperationReader.MAX_LISTING_BYTES,
+                    next.keptOut() == null ? "" : ", with the put that a filter keeps out"));
       }
       write(line, now.with(next, deleteRank));
     }
@@ -472,8 +538,8 @@ public final class Versioning {
         write(line, now.with(versions.withoutValues(), NOT_DELETED));
       } else if (!isPut && listing != null) {
         write(line, now.with(holding(versions, listing), deleteRank));
-      } else if (!isPut && now.versions().isEarly()) {
-        write(line, now.with(versions, now.deleteRank()));
+      } else if (!isPut && (now.versions().isEarly() || versions.keptOut() != null)) {
+        write(line, now.with(versions.keeping(null), now.deleteRank()));
       }
     }
 
