@@ -209,6 +209,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The last check of the promises](final-check.md)
 - [Recording three partitions in three rows](recording-three-rows.md)
 - [Trying to break the fixes of words and pages](testing-the-word-fixes.md)
+- [A second review of tests changed for 0.6.0](review-of-tests-of-words-and-keys.md)
 - [Testing the partitions](testing-the-partitions.md)
 - [Trying to break the lease, new clusters and the rules for damage](testing-the-cluster-fixes.md)
 - [Trying to break the fixes of writes](testing-the-write-fixes.md)

@@ -90,6 +90,17 @@ class WritesTest extends ServerFixture {
   }
 
   @Test
+  void aTryIsDoubtedOnlyByAsLongAsItsSettleTook() throws IOException {
+    service.onSettle =
+        _ ->
+            completedFuture(new WriteOutcome.Refused(Refusal.Code.SETTLED, "settled", true, 5000L));
+    long sentNanos = System.nanoTime();
+    var answer = call("POST /v1/writes/settle?age_ms=4000", "{}", KEY).json();
+    long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
+    assertThat(answer.get("never_applied").booleanValue() || tookMillis > 1000).isTrue();
+  }
+
+  @Test
   void anOffsetNeedsItsThreeNumbers() throws IOException {
     String sound = "{\"offsets\":[{\"log\":1,\"offset\":2,\"leader_epoch\":3}]}";
     assertThat(call("POST /v1/offsets", sound).json()).isEqualTo(json(sound));

@@ -259,6 +259,12 @@ class NoHitIsLostTest {
                 .as("%s %s under %s", q, List.of(flags), rules.getLast())
                 .containsAll(givesUpNoWord(q, before) ? before.find(q, exactly) : List.of());
           }
+          List<String> byMost = after.find(q, "most");
+          if (byMost.size() < 10) {
+            assertThat(byMost)
+                .as("%s, with all but one word given up, under %s", q, rules.getLast())
+                .containsAll(before.find(q, "most"));
+          }
         }
         before = after;
       }

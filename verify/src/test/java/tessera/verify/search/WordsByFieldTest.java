@@ -98,6 +98,7 @@ class WordsByFieldTest extends ShopFixture {
       assertThat(ids("'preset':'shopper','match':'all','q':'Tuintafels " + link + " -stoelen'"))
           .as(link)
           .containsExactly("e");
+      assertThat(typed("Tuintafels " + link + " -stoelen")).as(link).startsWith("e");
     }
     put("f", "'title':'Jordan OG kids'");
     assertThat(typed("jordan og -kids")).as("with no Danish field").doesNotContain("f");
