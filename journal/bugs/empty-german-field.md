@@ -23,7 +23,7 @@ So `~de0schuh` satisfies both words of `die schuhe`, and only a German field has
 
 **What is left.** These need lists by field.
 
-- With mixed languages, a stop word with no stem beside it, as in `für s24`, is given up only if no listing has every word. And under `most`, a German listing may match last by "für" alone.
+- With mixed languages, a stop word with no stem beside it, as in `für s24`, is given up only if no listing has every word. And under `most`, a German listing may match last by "für" alone, which [has since been mended](stop-word-matches-alone.md).
   Matching every schema that way would make the rule uniform, but would give German shops those two faults, and a further list to read.
 - A keyword has no language. In a shop whose text fields are all German, "die" is left out for its brands too.
 - A synonym that has no stem, such as `ps5`, cannot be confined.

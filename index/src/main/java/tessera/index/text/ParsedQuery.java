@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     plural
  * @param links the places of the stop words that are none in some text field. If no listing has
  *     every word, one has each of these if it has the {@linkplain #firstTellingPlace first other
- *     word} in any way.
+ *     word} in any way. One that has only these is no match, whatever the fields' languages.
  * @param wholeWords a listing is a better match if its headline has all these too: each code that
  *     was typed with links, as one word, and its {@link WholeMeasures}, or else the unfinished word
  *     as it stands

@@ -165,6 +165,7 @@ final class Selection {
         .filter(this::holdsForAll)
         .map(item -> new Match(item, nearness(item)))
         .filter(match -> match.nearness().wordsLacked() <= mayLack)
+        .filter(match -> mayLack == 0 || wording.hasTellingWord(termsOf(match.item())))
         .toList();
   }
 
@@ -201,7 +202,7 @@ final class Selection {
     for (Wanted word : words) {
       lacked += word.isIn(terms) ? 0 : 1;
     }
-    return lacked;
+    return wording.hasTellingWord(terms) ? lacked : words.size();
   }
 
   private Nearness nearness(Item item) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -140,6 +141,13 @@ final class Wording {
 
   List<Wanted> words() {
     return distinct;
+  }
+
+  /** Whether some terms have a word that does more than link others. */
+  boolean hasTellingWord(List<Term> terms) {
+    return query.links().isEmpty()
+        || IntStream.range(0, inPlace.size())
+            .anyMatch(place -> !query.links().contains(place) && inPlace.get(place).isIn(terms));
   }
 
   /** The words, as typed or in a synonym, that get typos because too few listings have them. */

@@ -2,6 +2,8 @@ package tessera.verify.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +48,49 @@ class FieldLanguagesTest extends ShopFixture {
     put("with", "'de':'Die Schuhe von Nike für den Garten, für S24'");
     put("without", "'de':'Schuh, Garten, S24','brand':'Nike'");
     assertThat(ids("'q':'%s','prefix':%s".formatted(q, prefix))).containsExactly("with", "without");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"de", "title"})
+  void stopWordsAloneAreNoMatch(String field) {
+    put("food", "'%s':'Futter für die Hunde'".formatted(field));
+    for (String q : List.of("kaffee für büro", "kaffee für die küche")) {
+      assertThat(ids("'q':'%s','preset':'shopper'".formatted(q))).as(q).isEmpty();
+      assertThat(ids("'q':'%s','match':'most'".formatted(q))).as(q).isEmpty();
+    }
+    put("coffee", "'%s':'Kaffee'".formatted(field));
+    put("chair", "'%s':'Stuhl, Büro'".formatted(field));
+    put("both", "'%s':'Kaffee für Büro'".formatted(field));
+    assertThat(ids("'q':'kaffee für büro','preset':'shopper'"))
+        .startsWith("both")
+        .containsExactlyInAnyOrder("both", "coffee", "chair");
+    assertThat(ids("'q':'tee für','match':'most'")).containsExactlyInAnyOrder("both", "food");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7", "900"})
+  void norAreTheyAmongManyListings(int oneIn) {
+    List<String> telling = List.of("Kaffee", "Küche", "Kafee für", "die Küche");
+    catalogue.apply(
+        IntStream.range(0, 20_000)
+            .mapToObj(
+                i ->
+                    json(
+                        "'put':{'id':'%d','popularity':%d,'%s':'%s'}"
+                            .formatted(
+                                i,
+                                i % 97,
+                                i % 3 == 0 ? "de" : "title",
+                                i % oneIn == 0
+                                    ? telling.get(i / oneIn % telling.size())
+                                    : i % 2 == 0 ? "Futter für die Hunde" : "Napf für Katzen"))));
+    for (String q : List.of("kaffee für die küche", "tee für die küche", "tee für küche")) {
+      for (String how : List.of("'preset':'shopper'", "'match':'most','typos':true")) {
+        assertThat(ids("'q':'%s','limit':100,%s".formatted(q, how)))
+            .isNotEmpty()
+            .allMatch(id -> Integer.parseInt(id) % oneIn == 0);
+      }
+    }
   }
 
   @Test

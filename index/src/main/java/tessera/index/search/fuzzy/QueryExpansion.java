@@ -394,6 +394,7 @@ final class QueryExpansion {
           byWord.computeIfAbsent(
               starts.isEmpty() ? word.word() : "",
               _ -> new QueryTerm(view, typoFinder, word, starts)));
+      byPlace.getLast().isTelling |= !query.links().contains(byPlace.size() - 1);
     }
     distinct.addAll(byWord.values());
     distinct.forEach(term -> term.exact.name(named));

@@ -26,6 +26,9 @@ final class QueryTerm {
   /** Whether a rule applies to it as it was typed. */
   boolean hasSynonym;
 
+  /** Whether it stands anywhere as more than a link between other words. */
+  boolean isTelling;
+
   private final IndexView view;
   private final TypoFinder typoFinder;
   private final int letters;

@@ -130,12 +130,30 @@ public final class SegmentTerms {
       }
     } else {
       Clause level = levels().get(missing);
-      if (level.size() > 0) {
+      List<Clause> clauses =
+          mayLackAllTelling(missing) ? List.of(level, anyTelling()) : List.of(level);
+      if (level.size() > 0 && clauses.getLast().size() > 0) {
         requirements.accept(
-            new Requirement(List.of(), List.of(), List.of(level)),
+            new Requirement(List.of(), List.of(), clauses),
             missing > 0 ? missing * MISSING_WORD : leastGradeWithAll());
       }
     }
+  }
+
+  private boolean mayLackAllTelling(int missing) {
+    return missing > 0 && words.stream().filter(word -> word.isTelling).count() <= missing;
+  }
+
+  /** Words that only link others make no match by themselves. */
+  private UnionPostings anyTelling() {
+    UnionPostings all = emptyUnion();
+    for (int word = 0; word < words.size(); word++) {
+      if (words.get(word).isTelling) {
+        all.addAll(loose(word));
+      }
+    }
+    all.gauge();
+    return all;
   }
 
   /**
