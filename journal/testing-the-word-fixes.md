@@ -32,7 +32,7 @@ Escaped HTML within real tags, as in `<p>&lt;table&gt;</p>`, still has its tags 
 
 ## After the mends
 
-On real clusters, the mended pairs hold in both layouts, and all 34 titles find their listing with two partitions. These writes are still doubtful, as in 0.5.0, and have no script:
+On real clusters, the mended pairs hold in both layouts, and all 34 titles find their listing with two partitions. These writes were still doubtful, as in 0.5.0. [They](bugs/writes-by-doubtful-words.md) and [the stop word](bugs/stop-word-matches-alone.md) have since been mended.
 
 - `2.50` selects a minus that may be a hyphen: "SPH-2.50", "(R)-2.50", "Lens_-2.50", "〜-2.50".
 - `table` selects a lone `&lt;table&gt;` with no closing tag or cell, which is not taken for HTML.

@@ -21,6 +21,8 @@ A mark is surely a sign if it touches the number and opens something: it follows
 | `2` | "2", "+2", "10-2", "- 2" | "-2", "±2" | |
 | `sph-2` | "SPH 2", "SPH -2" | | "SPH+2" |
 
+[A later fix](writes-by-doubtful-words.md) doubts the hyphen of "SPH-2" too.
+
 `words` also takes other spellings, such as `-2.5` for "-2,50", and those come from the index's words, which have no place. So every number of the text with that plain spelling must agree in sign.
 `-5 volt` therefore spares "-5V and +5V". That is the safe side, and `-5v` selects it.
 

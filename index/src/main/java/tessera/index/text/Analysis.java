@@ -102,7 +102,7 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
   }
 
   /** Whether it has the {@link EscapedHtml} of version 6. */
-  public boolean readsEscapedHtml() {
+  boolean readsEscapedHtml() {
     return version > 5;
   }
 

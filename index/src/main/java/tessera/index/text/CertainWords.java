@@ -185,6 +185,14 @@ public final class CertainWords {
   }
 
   public boolean areIn(List<Value> values) {
+    if (!areInAsShown(values)) {
+      return false;
+    }
+    List<Value> untagged = values.stream().map(value -> value.withoutTags(analysis)).toList();
+    return untagged.equals(values) || areInAsShown(untagged);
+  }
+
+  private boolean areInAsShown(List<Value> values) {
     List<List<String>> foldings =
         values.stream().map(each -> PhraseMatcher.foldingsOf(each.shownBy(analysis))).toList();
     BitSet held = new BitSet();

@@ -14,7 +14,9 @@ enum NumberSign {
   MINUS("-", -1),
   PLUS("+", 1),
   BOTH("±", 0),
-  /** It may be a minus, but is more often a hyphen or a range: "X-1234", "10-20", "Socks - 2". */
+  /** It is as likely a minus as a hyphen: "SPH-2.50", "X-1234". */
+  HYPHEN("--", -1),
+  /** It may be a minus, but is more often a dash or a range: "Socks - 2", "10-20". */
   DASH("- ", -1),
   /** The same of a plus: "3+1". */
   AND("+ ", 1);
@@ -30,6 +32,9 @@ enum NumberSign {
 
   /** More than {@link #MARK} needs of a gap. */
   private static final int MAX_GAP_CHARS = 16;
+
+  /** All that stands between the two numbers of a range. */
+  private static final Pattern RANGE = Pattern.compile("[°%‰\"'\\p{Sc}]*-\\p{Sc}?");
 
   private static final Pattern RAISED =
       Pattern.compile(
@@ -76,7 +81,10 @@ enum NumberSign {
     }
     TextPiece before = pieces.get(index - 1);
     return switch (before.kind()) {
-      case WORD -> after(before.gap());
+      case WORD ->
+          before.startsWithDigit() && RANGE.matcher(before.gap()).matches()
+              ? DASH
+              : after(before.gap());
       case UNSPACED, MARKED -> after(" " + before.gap());
       case EMOJI -> after(" " + before.text().replace('➖', '-').replace('➕', '+') + before.gap());
     };
@@ -90,9 +98,10 @@ enum NumberSign {
     if (!found.find(Math.max(0, gap.length() - MAX_GAP_CHARS))) {
       return NONE;
     }
-    boolean isSure = found.group("opening") != null && found.group("space") == null;
+    boolean touches = found.group("space") == null;
+    boolean isSure = touches && found.group("opening") != null;
     return switch (found.group("mark")) {
-      case "-" -> isSure ? MINUS : DASH;
+      case "-" -> isSure ? MINUS : touches ? HYPHEN : DASH;
       case "+" -> isSure ? PLUS : AND;
       default -> BOTH;
     };
@@ -107,9 +116,11 @@ enum NumberSign {
       return Presence.GUESSED;
     }
     return switch (this) {
-      case NONE -> own == MINUS || own == BOTH ? Presence.LIKELY : Presence.CERTAIN;
+      case NONE ->
+          own == MINUS || own == HYPHEN || own == BOTH ? Presence.LIKELY : Presence.CERTAIN;
+      case HYPHEN -> own == NONE || own == BOTH ? Presence.LIKELY : Presence.CERTAIN;
       case DASH, AND -> own == BOTH ? Presence.LIKELY : Presence.CERTAIN;
-      case MINUS -> own == DASH ? Presence.LIKELY : Presence.GUESSED;
+      case MINUS -> own == DASH || own == HYPHEN ? Presence.LIKELY : Presence.GUESSED;
       case PLUS -> own == BOTH ? Presence.GUESSED : Presence.LIKELY;
       case BOTH -> Presence.GUESSED;
     };

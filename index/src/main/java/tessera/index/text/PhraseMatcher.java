@@ -3,6 +3,7 @@ package tessera.index.text;
 import static tessera.index.text.Presence.ABSENT;
 import static tessera.index.text.Presence.CERTAIN;
 import static tessera.index.text.Presence.GUESSED;
+import static tessera.index.text.Presence.LIKELY;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,9 @@ public final class PhraseMatcher {
 
   /** Takes a text that has no HTML. */
   public Presence in(String shown) {
-    return in(foldingsOf(shown), (_, _) -> false);
+    Presence found = in(foldingsOf(shown), (_, _) -> false);
+    String untagged = found == CERTAIN ? OtherReadings.withoutTags(shown) : shown;
+    return untagged.equals(shown) ? found : in(foldingsOf(untagged), (_, _) -> false).or(LIKELY);
   }
 
   /**
@@ -86,7 +89,11 @@ public final class PhraseMatcher {
       boolean isLast = next > 0 && next == phrase.size() - 1;
       if (asked > 0 || (isLast && inflects.test(wanted.text(), own.text()))) {
         found = next == 0 ? found : found.and(agreement(wanted.seam(), own.seam()));
-        found = found.and(wanted.signs().in(own.signs()));
+        found =
+            found.and(
+                next == 0
+                    ? wanted.signs().in(own.signs())
+                    : wanted.signsAfterItsWord().in(own.signsAfterItsWord()));
         found = found.and(asOneWord(text, at, owned)).and(asOneWord(phrase, next, asked));
         extras = 0;
         next += Math.max(1, asked);

@@ -46,6 +46,16 @@ public record TextPattern(
       return analysis.shown(Analysis.wellFormed(text));
     }
 
+    Value withoutTags(Analysis analysis) {
+      String shown = shownBy(analysis);
+      String untagged = OtherReadings.withoutTags(shown);
+      return untagged.equals(shown) ? this : new Value(untagged, language);
+    }
+
+    Value plain() {
+      return new Value(OtherReadings.plain(text), language);
+    }
+
     Value withNewestHtml(Analysis analysis) {
       return new Value(analysis.withNewestHtml(text), language);
     }
@@ -87,14 +97,28 @@ public record TextPattern(
   }
 
   /**
-   * A pattern of the newest analysis, in those texts whose HTML an older one has misread. No list
-   * can lead to them, since the index may lack their words.
+   * A text's pattern where the index may have misread either side: by the HTML of an older
+   * analysis, or by {@link OtherReadings}. No list can lead there, since it may lack the words.
+   *
+   * @param ofNewest gives a text's pattern under the newest analysis
    */
-  public static TextPattern ofMisreadHtml(TextPattern newest, Analysis older) {
+  public static TextPattern ofMisread(
+      String text, Function<String, TextPattern> ofNewest, Analysis own) {
+    String plain = OtherReadings.plain(text);
+    List<TextPattern> patterns = Stream.of(text, plain).distinct().map(ofNewest).toList();
     return new TextPattern(
-        older,
+        own,
         ANY_TEXT,
-        inAny(value -> !value.withNewestHtml(older).equals(value)).and(newest::isIn));
+        values -> {
+          List<Value> others = values.stream().map(Value::plain).toList();
+          if (patterns.size() == 1
+              && others.equals(values)
+              && values.stream().allMatch(value -> value.withNewestHtml(own).equals(value))) {
+            return false;
+          }
+          List<Value> all = Stream.concat(values.stream(), others.stream()).distinct().toList();
+          return patterns.stream().anyMatch(pattern -> pattern.isIn(all));
+        });
   }
 
   /** The same, but not in values of which one is some text, however it is spaced. */

@@ -70,6 +70,16 @@ record Token(String text, Kind kind, Seam seam, Signs signs) {
     }
   }
 
+  /** Beside the word that it links, the hyphen of a bare whole number is that of a code: X-1234. */
+  Signs signsAfterItsWord() {
+    boolean isCode =
+        signs.sign() == NumberSign.HYPHEN
+            && seam.isOneMark()
+            && signs.after().isEmpty()
+            && text.indexOf('.') < 0;
+    return isCode ? new Signs(NumberSign.DASH, signs.before(), "") : signs;
+  }
+
   boolean isLetters() {
     return kind == Kind.LETTERS || kind == Kind.POSSESSIVE;
   }

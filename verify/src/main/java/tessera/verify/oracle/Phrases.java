@@ -48,13 +48,13 @@ record Phrases(Schema schema) {
   Predicate<Item> in(List<Field> fields, String text, boolean isPhrase, Presence least) {
     if (least == Presence.GUESSED) {
       TextPattern own = guessed(text, isPhrase, analysisOf(fields));
-      TextPattern newest =
-          guessed(text, isPhrase, new Analysis(Analysis.VERSION, own.analysis().languages()));
-      return item ->
-          own.isIn(values(item, fields, UnaryOperator.identity()))
-              || (!values(item, fields, schema.analysis()::withNewestHtml)
-                      .equals(values(item, fields, UnaryOperator.identity()))
-                  && newest.isIn(values(item, fields, UnaryOperator.identity())));
+      Analysis newest = new Analysis(Analysis.VERSION, own.analysis().languages());
+      TextPattern misread =
+          TextPattern.ofMisread(text, each -> guessed(each, isPhrase, newest), own.analysis());
+      return item -> {
+        List<TextPattern.Value> values = values(item, fields, UnaryOperator.identity());
+        return own.isIn(values) || misread.isIn(values);
+      };
     }
     UnaryOperator<String> html =
         least == Presence.CERTAIN ? schema.analysis()::withNewestHtml : UnaryOperator.identity();

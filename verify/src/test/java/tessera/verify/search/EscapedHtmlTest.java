@@ -68,6 +68,31 @@ class EscapedHtmlTest extends ShopFixture {
     assertThat(ids("'q':'-table','preset':'shopper'")).containsExactly("escaped", "tagged");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aWriteSparesWhatMayBeReadEitherWay(int version, @TempDir Path directory) {
+    Schema schema = Schema.listings().changedBy("{\"analysis\":" + version + "}");
+    catalogue.close();
+    catalogue = new Catalogue(directory, schema, schema, Long.MAX_VALUE);
+    for (String operator : List.of("words", "phrase")) {
+      for (List<String> doubt :
+          List.of(
+              List.of("table", "Shirt &lt;table&gt;"),
+              List.of("table", "Shirt &amp;lt;TABLE width=5&amp;gt;"),
+              List.of("xl", "Shirt <XL> Tom &amp; Jerry"),
+              List.of("xl", "&lt;p&gt;Shirt &lt;XL&gt;&lt;/p&gt;"),
+              List.of("2.50", "SPH-2.50"),
+              List.of("-2.50", "Lens -02.50"))) {
+        String has = "'description':{'%s':'%s'}".formatted(operator, doubt.getFirst());
+        for (String filter : List.of(has, "'$not':{" + has + "}")) {
+          put("a", "'description':'%s'".formatted(doubt.getLast()));
+          catalogue.apply(Stream.of(Json.object().set("delete_where", json(filter))));
+          assertThat(ids("")).as("%s of %s", filter, doubt).containsExactly("a");
+        }
+      }
+    }
+  }
+
   private void assertDeleting(String filter, String... left) {
     putAll();
     catalogue.apply(Stream.of(Json.object().set("delete_where", json(filter))));

@@ -139,7 +139,30 @@ class GuessesTest extends ShopFixture {
           title | -2.50         | Lens &minus;2.50           | YES
           title | -2.50         | Lens <b>-</b>2.50          | YES
           title | 2 pack        | Socks - 2 pack             | YES
-          title | 2 pack        | Socks--2 pack              | YES
+          title | 2 pack        | Socks--2 pack              | LIKELY
+          title | 2.50          | SPH-2.50                   | LIKELY
+          title | 2.50          | Lens (R)-2.50              | LIKELY
+          title | 2.50          | Lens_-2.50                 | LIKELY
+          title | 2.50          | Lens 〜-2.50                | LIKELY
+          title | 2             | SPH-2                      | LIKELY
+          title | 5             | From 10〜-5                 | LIKELY
+          title | sph 2.50      | SPH-2.50                   | LIKELY
+          title | sph-2.50      | SPH 2.50                   | LIKELY
+          title | sph-2.50      | SPH-2.50                   | YES
+          title | bis 10°C      | Schlafsack bis-10°C        | LIKELY
+          title | x-1234        | X 1234                     | YES
+          title | 2.5 m         | Pole 1.5-2.5 m             | YES
+          title | -2.50         | Lens -02.50                | GUESS
+          title | -02.50        | Lens -2.50                 | GUESS
+          title | -2.50         | Lens -02.75                | NO
+          title | table         | Shirt &lt;table&gt;        | LIKELY
+          title | table         | Shirt <table border=0>     | LIKELY
+          title | table         | Oak table &lt;table&gt;    | YES
+          title | xl            | Shirt &lt;XL&gt;           | YES
+          title | s             | Shirt <S>                  | YES
+          title | xl            | Shirt <XL> Tom &amp; Jerry | GUESS
+          title | xl            | <p>Shirt <XL></p>          | GUESS
+          title | xl            | Shirt <M> Tom &amp; Jerry  | NO
           title | lens -2.50    | Lens +2.50                 | GUESS
           title | sph-2.50      | SPH+2.50                   | GUESS
           title | sph-2.50      | SPH -2.50                  | YES
@@ -278,6 +301,14 @@ class GuessesTest extends ShopFixture {
           title | -12500        | Balance +12 500            | GUESS
           title | sph-2.50      | SPH+2.50                   | GUESS
           title | socks - 2 pk  | 2 pack of socks            | YES
+          title | 2.50          | SPH-2.50                   | GUESS
+          title | lens 2.5      | Lens_-2.50                 | GUESS
+          title | 2.50 sph      | SPH-2.50                   | GUESS
+          title | sph 2.50      | SPH-2.50                   | GUESS
+          title | lens sph-2.50 | SPH-2.50 lens              | YES
+          title | part x-1234   | X1234 part                 | YES
+          title | table shirt   | Shirt &lt;table&gt;        | GUESS
+          title | shirt         | Shirt &lt;table&gt;        | YES
           title | >5kg collar   | Collar, dogs <5kg          | GUESS
           title | >5 kilograms  | Collar, dogs <5kg          | GUESS
           title | >5kg collar   | Collar, dogs > 5 kg        | YES
@@ -312,6 +343,9 @@ class GuessesTest extends ShopFixture {
           title | 革財布           | 革の財布              | GUESS
           en    | popup         | Pop up tent       | GUESS
           de    | Gartenstühle  | Garten Stuhl      | GUESS
+          title | lens -2.50    | -02.50 lens       | GUESS
+          title | xl shirt      | Shirt <XL> &amp;  | GUESS
+          title | s shirt       | Shirt <S> &amp;   | GUESS
           title | barstool      | Bar table         | NO
           title | red bar stool | Barstool, blue    | NO
           """)

@@ -36,7 +36,10 @@ public final class ListingFilter {
   private ListingFilter(Query query, boolean asksNothing) {
     this.query = query;
     this.asksNothing = asksNothing;
-    ToIntFunction<Condition> weight = each -> each instanceof Condition.Text ? TEXT_WEIGHT : 1;
+    // One that needs no word stands beside one that does, and seldom analyses anything.
+    ToIntFunction<Condition> weight =
+        each ->
+            each instanceof Condition.Text text && !text.pattern().needsNoWord() ? TEXT_WEIGHT : 1;
     conditionCount = count(query.filter(), weight) + count(query.exclude(), weight);
     gatherKeywordValues(query.filter());
     gatherKeywordValues(query.exclude());

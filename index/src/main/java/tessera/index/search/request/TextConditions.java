@@ -43,12 +43,13 @@ final class TextConditions {
     boolean isPhrase = operator.equals("phrase");
     Condition.Text listed = of(List.of(field), text.stringValue(), isPhrase, effect);
     Analysis own = analysisOf(listed.fields(), schema);
-    if (effect != Effect.SPARES || own.readsEscapedHtml()) {
+    if (effect != Effect.SPARES) {
       return listed;
     }
     Analysis newest = new Analysis(Analysis.VERSION, own.languages());
     TextPattern misread =
-        TextPattern.ofMisreadHtml(patternOf(text.stringValue(), isPhrase, effect, newest), own);
+        TextPattern.ofMisread(
+            text.stringValue(), each -> patternOf(each, isPhrase, effect, newest), own);
     return new Condition.Any(
         List.of(listed, conditionOf(listed.fields(), misread, '&' + listed.meaning())));
   }
