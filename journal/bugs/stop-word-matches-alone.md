@@ -17,4 +17,4 @@ Only the levels at which a listing could lack all other words get a further clau
 **The price.** In an English shop, `van rack` no longer falls back to "Van mat". If no listing has "rack" in any way, its page is empty.
 None of WANDS's queries has such a word before its last, so their pages cannot change.
 
-**Tests.** Both cases of `FieldLanguagesTest.stopWordsAloneAreNoMatch` failed before. The oracle has the rule, and checks it on 20,000 listings too, and `known-issues/run stop-word-matches-alone` shows it on the real programs.
+**Tests.** Both cases of `FieldLanguagesTest.stopWordsAloneAreNoMatch` failed before. The oracle has the rule, and checks it on 10,000 listings too, and `known-issues/run stop-word-matches-alone` shows it on the real programs.

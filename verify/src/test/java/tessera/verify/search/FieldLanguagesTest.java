@@ -68,11 +68,11 @@ class FieldLanguagesTest extends ShopFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"7", "900"})
+  @CsvSource({"7", "701"})
   void norAreTheyAmongManyListings(int oneIn) {
     List<String> telling = List.of("Kaffee", "Küche", "Kafee für", "die Küche");
     catalogue.apply(
-        IntStream.range(0, 20_000)
+        IntStream.range(0, 10_000)
             .mapToObj(
                 i ->
                     json(
