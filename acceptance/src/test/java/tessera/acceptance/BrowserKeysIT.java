@@ -40,6 +40,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(600)
 class BrowserKeysIT {
   private static final int IDS = 300;
+  private static final int CURSOR_HEAD_BYTES = 3;
 
   @TempDir(cleanup = ON_SUCCESS)
   Path directory;
@@ -144,7 +145,8 @@ class BrowserKeysIT {
 
   private static byte[] placeIn(String cursor) {
     byte[] bytes = Base64.getUrlDecoder().decode(cursor);
-    return Arrays.copyOfRange(bytes, 2 + Token.FIELD_BYTES, bytes.length - Integer.BYTES);
+    return Arrays.copyOfRange(
+        bytes, CURSOR_HEAD_BYTES + Token.FIELD_BYTES, bytes.length - Integer.BYTES);
   }
 
   private static void aPageSearches(String origin, String node, String key) throws IOException {
