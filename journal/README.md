@@ -141,6 +141,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Reading a query's lists once](near-matches.md)
 - [Scoring a window without strings](scoring-speed.md)
 - [A second try at a shop's results page](results-page-cost.md)
+- [One executor for a results page](page-executor.md)
 
 ## Serving, overload and warm-up
 
