@@ -140,6 +140,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Searches under a full stream of writes](young-segments.md)
 - [Reading a query's lists once](near-matches.md)
 - [Scoring a window without strings](scoring-speed.md)
+- [What the primary writes into segment 6](segment-six.md)
 - [A second try at a shop's results page](results-page-cost.md)
 
 ## Serving, overload and warm-up
