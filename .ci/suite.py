@@ -37,7 +37,8 @@ NOT_QUICK = re.compile(r"\bWeakeningTest\b|^models$")
 class Pool(Enum):
     """The value is the number of cores for each job that runs at once."""
 
-    CLUSTERS = 4
+    # With more at once, the tests of overload starve each other, and the whole run is bound by the processors anyway.
+    CLUSTERS = 6
     TIMED = 8
     # These keep no time, so they get only the cycles that the others leave.
     COMPUTING = 3
