@@ -70,6 +70,8 @@ final class OneHistory implements Invariant {
   OneHistory ofNewCluster() {
     var next = new OneHistory(cluster, everCommitted, checksums, seqs);
     next.lagSeqs.addAll(lagSeqs);
+    next.hadEarlierFormats = hadEarlierFormats;
+    next.risenBySeq = risenBySeq;
     return next;
   }
 
