@@ -270,7 +270,9 @@ public final class Versioning {
       if (broughtBack) {
         return admitted;
       } else if (admitted instanceof Operation.Put put && isKeptOut(line, put, now)) {
-        countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
+        // For an id that is remembered already, it stands for a put and the delete of its listing.
+        boolean isKnown = listing != null || now.deleteRank() != NOT_DELETED;
+        countIfRemembered(line, sizeBytes - bytesBefore, isKnown);
         return listing == null
             ? null
             : new Operation.Delete(put.line(), put.version(), false, put.origin(), put.id());
