@@ -420,7 +420,7 @@ public final class Oracle {
           List<String> newer = stamps.notOlderThan(stamps.ofEveryField() + 1);
           stamps.held =
               attributes().patched(put, newer, Objects.requireNonNullElse(stamps.held, put));
-        } else if (!isFirstNewer) {
+        } else if (!isFirstNewer || line.steps.getFirst().verb.equals("patch")) {
           patches =
               line.steps.stream()
                   .filter(step -> step.verb.equals("patch"))
