@@ -91,7 +91,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
       cutOff.forEach(each -> off.add(each.name()));
     }
     while (true) {
-
+      boolean knewOfNoDamage = through.takesPart();
       try {
         forceThrough(through, off);
         return;
@@ -99,6 +99,10 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
         if (hasReplacedADisk && refusal.detail().contains("is not waiting")) {
           // It waited only for what that disk might hold. Seq must jump all the same.
           return;
+        }
+        if (knewOfNoDamage && !through.takesPart() && refusal.detail().startsWith(NO_COPY)) {
+          // Damage that shows only after the claim ends the recovery. Its advice must still work.
+          before = cluster.coordinator().roster().epoch();
         }
         if (cluster.coordinator().roster().epoch().isAfter(before)
             || !refusals.add(kindOf(refusal.detail(), through))) {
@@ -218,7 +222,7 @@ record ForcedRecovery(Cluster cluster, List<Machine> cutOff) {
 
   /** In place of a salvage, of which the checks of the history know nothing. */
   private void giveUpDamagedLog(Machine damaged, String advice) {
-    List<Blob> lost = new LostPieces(cluster).of(damaged);
+    List<Blob> lost = new LostPieces(cluster, cutOff).of(damaged);
     if (!damaged.wasEverDamaged()
         || lost.isEmpty()
         || !lost.stream().map(Blob::name).allMatch(advice::contains)) {

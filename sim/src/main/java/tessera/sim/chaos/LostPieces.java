@@ -10,10 +10,18 @@ import tessera.sim.cluster.Machine;
 import tessera.store.file.Checksums;
 import tessera.store.part.Blob;
 
-/** A node may wait for a piece only if no node that is up could give it a sound one. */
-record LostPieces(Cluster cluster) {
+/**
+ * A node may wait for a piece only if no node that is up could give it a sound one.
+ *
+ * @param cutOff machines that are up, but which it cannot reach
+ */
+record LostPieces(Cluster cluster, List<Machine> cutOff) {
   /** Long enough for a node that has only now found the damage to ask every peer. */
   private static final Duration REPAIRING = Duration.ofSeconds(8);
+
+  LostPieces(Cluster cluster) {
+    this(cluster, List.of());
+  }
 
   /** The pieces for which a node goes on waiting. Fails if any of them could be had. */
   List<Blob> of(Machine needy) {
@@ -24,7 +32,7 @@ record LostPieces(Cluster cluster) {
     }
     for (Blob piece : wanted) {
       for (Machine peer : cluster.groupOf(needy).running()) {
-        if (hasSound(peer, piece)) {
+        if (!cutOff.contains(peer) && hasSound(peer, piece)) {
           throw cluster.stuck("%s waits for %s, which %s has".formatted(needy, piece, peer));
         }
       }
