@@ -190,6 +190,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 
 ## Testing, measuring and the code
 
+- [Running all the suites at once](running-the-tests.md)
 - [Checking histories](checking-histories.md)
 - [Comparing the index with the oracle](differential-tests.md)
 - [Simulating the code that ships](simulation.md)

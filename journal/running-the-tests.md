@@ -1,0 +1,54 @@
+# Running all the suites at once
+
+## The problem
+
+The whole check took 44 minutes on 32 cores, and the aim was 30, with a pre-check in 10. Nothing recorded a class's time.
+A review blamed the order: Maven starts the tests of clusters only after five modules' unit tests, and runs them five at a time by the alphabet.
+
+## What was built
+
+`bin/test` builds once, and `.ci/suite.py` then runs JUnit's console launcher for each class, longest first, in three pools: clusters, other tests that keep time, and tests that only compute.
+The last have the idle priority. It prints every class's time. Maven alone could not do this, since its reactor orders tests as it orders builds.
+
+## What we found
+
+**The run is bound by the processors, not by its order.** With all suites started, the machine was over 95% busy in nearly every reading. So the review's guess, and mine, was wrong.
+
+| work | measured | core-minutes |
+| --- | --- | --- |
+| 3,520 seeds with partitions | 4.2 s each | 246 |
+| 9,600 seeds of one cluster | 1.1 s each | 171 |
+| 3,200 seeds of the store | 0.3 s each | 16 |
+| The weakenings | | over 31 |
+| 62 classes of cluster tests | 15,800 s in all, eight at a time; 10 to 17 cores for 35 minutes | about 500 |
+| The checked build | 145 s | about 10 |
+
+Thirty minutes of 32 cores are 960 core-minutes, and these alone are about 970, before the unit tests and scenarios. They were measured on a full machine, where a core does less.
+In the tests of clusters, 41% of the nodes' time went to the JIT compiler, and 19% to their main threads as they start.
+
+**No whole run on a quiet machine has been timed.** The one that ended took 2,618 s. It shared the machine, its launches were held for five minutes, and its seeds and most of its tests of `store` and `verify` were stopped and run beside it on later code.
+
+| tried | result |
+| --- | --- |
+| A JVM for every class | The 63 classes of `index` took 3,478 s on a crowded machine, since each compiled the product anew. Short classes that only compute now share a JVM in tens. |
+| Every test of `index` and `fuzz` at the idle priority | `FuzzTest` and `CollidingKeysTest` starved and timed out. A class that mentions a timeout now runs at the usual priority. |
+| Eight clusters at once | 60 of 62 classes passed. `GatherOverloadIT` answered nothing in 10 s, while 32 threads of seeds ran beside it at the usual priority. It passed on a calm machine, so starvation is likely, and not proved. More forks gain nothing on a full machine, so there are five again. |
+| Dropping the tests' `tessera.home` | Every test of a cluster failed for half an hour. I had searched only the tests for it, and `bench` reads it. |
+
+## What is left to try
+
+- Seeds with partitions cost four times the others. Nobody has profiled the simulator, whose invariants run after every task.
+- A class-data archive or an ahead-of-time cache for the nodes, and the first compiler alone in tests that judge no speed.
+- `EarlierReleasesIT`, the two tests of upgrades, `ReleasedDataIT` and two of Kafka take 800 to 1,900 s each. The Kafka tests still start a broker each.
+
+## What the first whole runs of 0.6.0 found
+
+| failure | cause |
+| --- | --- |
+| 22 seeds with partitions | The checker forgot a rise of the formats when a new cluster was founded after it. None of the first 500 seeds did that. |
+| Seeds 1077 with partitions and 7510 without | The oracle did not judge a held put again when a `restore` brought only patches. The product does. |
+| Seed 5360 | Both reachable copies of a file were rotten, and that showed only after a forced claim. The refusal was true. The check allowed no refusal after a claim, and counted copies behind the cut. |
+| `ExpiringDataTest` | A real regression: once a kept-out put was held, it was refused when absent listings had a third of the disk. For an id that is remembered already it now has a delete's share. |
+| `BrowserKeysIT` | A cursor's head gained a byte, and the test cut it at the old place. |
+
+A few hundred seeds had passed after each change, and found none of these.
