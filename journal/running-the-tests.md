@@ -20,7 +20,7 @@ The last have the idle priority. It prints every class's time. Maven alone could
 | 9,600 seeds of one cluster | 1.1 s each | 171 |
 | 3,200 seeds of the store | 0.3 s each | 16 |
 | The weakenings | | over 31 |
-| 62 classes of cluster tests | 15,800 s in all, eight at a time; 10 to 17 cores for 35 minutes | about 500 |
+| 63 classes of cluster tests | 15,800 s in all, eight at a time; 10 to 17 cores for 35 minutes | about 500 |
 | The checked build | 145 s | about 10 |
 
 Thirty minutes of 32 cores are 960 core-minutes, and these alone are about 970, before the unit tests and scenarios. They were measured on a full machine, where a core does less.
@@ -32,7 +32,7 @@ In the tests of clusters, 41% of the nodes' time went to the JIT compiler, and 1
 | --- | --- |
 | A JVM for every class | The 63 classes of `index` took 3,478 s on a crowded machine, since each compiled the product anew. Short classes that only compute now share a JVM in tens. |
 | Every test of `index` and `fuzz` at the idle priority | `FuzzTest` and `CollidingKeysTest` starved and timed out. A class that mentions a timeout now runs at the usual priority. |
-| Eight clusters at once | 60 of 62 classes passed. `GatherOverloadIT` answered nothing in 10 s, while 32 threads of seeds ran beside it at the usual priority. It passed on a calm machine, so starvation is likely, and not proved. More forks gain nothing on a full machine, so there are five again. |
+| Eight clusters at once | 61 of 63 classes passed. `GatherOverloadIT` answered nothing in 10 s, while 32 threads of seeds ran beside it at the usual priority. It passed on a calm machine, so starvation is likely, and not proved. More forks gain nothing on a full machine, so there are five again. |
 | Dropping the tests' `tessera.home` | Every test of a cluster failed for half an hour. I had searched only the tests for it, and `bench` reads it. |
 
 ## What is left to try
