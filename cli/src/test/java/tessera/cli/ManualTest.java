@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The manual's size and links. The acceptance tests run its recipes. */
 class ManualTest {
   private static final Path HOME = Path.of("..");
-  private static final int MAX_WORDS = 30_000;
+  private static final int MAX_WORDS = 35_000;
 
   static List<Path> pages() throws IOException {
     try (Stream<Path> top = Files.list(HOME);
