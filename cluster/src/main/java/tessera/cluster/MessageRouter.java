@@ -1,5 +1,6 @@
 package tessera.cluster;
 
+import tessera.cluster.env.FollowMessage;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,7 +145,7 @@ final class MessageRouter {
       case DirectoryMessage.AskMembers _ ->
           self.send(from, new DirectoryMessage.Members(self.directory().allMembers()));
       case Outdated _, DirectoryMessage.LeaderReply _, DirectoryMessage.Members _ -> {}
-      case LinkMessage _ -> {}
+      case LinkMessage _, FollowMessage _ -> {}
       case Follow _,
           Leave _,
           Append _,

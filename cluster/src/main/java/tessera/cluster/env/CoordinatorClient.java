@@ -396,6 +396,7 @@ public final class CoordinatorClient {
     reachedAt = self.now();
     if (isOfThisCluster(read.record())) {
       lost = read.record().roster().isLost();
+      self.source().learn(read.record());
       self.learn(read.record().roster());
     }
   }

@@ -50,6 +50,7 @@ public final class LocalNode {
   private final Listener listener;
   private final GroupDirectory directory;
   private final Reachability reachability;
+  private final SourceDirectory source = new SourceDirectory(this);
   private final Map<String, Member> leaving = new HashMap<>();
   private @Nullable Member listedRun;
   private Member member;
@@ -99,6 +100,11 @@ public final class LocalNode {
   /** The other groups. All else that this class knows of other nodes is of the node's own. */
   public GroupDirectory directory() {
     return directory;
+  }
+
+  /** The cluster that this one follows, if it does. */
+  public SourceDirectory source() {
+    return source;
   }
 
   public Reachability reachability() {
@@ -278,9 +284,10 @@ public final class LocalNode {
     return farZones.contains(node.zone());
   }
 
-  /** Whether the way between this node and another leads into or out of a far zone. */
+  /** Whether the way to another node leaves the cluster, or leads into or out of a far zone. */
   public boolean isFarFrom(Member other) {
-    return !other.zone().equals(member.zone()) && (isFar(member) || isFar(other));
+    return other.isForeign()
+        || (!other.zone().equals(member.zone()) && (isFar(member) || isFar(other)));
   }
 
   /** The run that now goes by a listed member's name, which may be at another address. */
@@ -326,7 +333,7 @@ public final class LocalNode {
     boolean isPoll =
         message instanceof StatusMessage.AskNodeReport
             || message instanceof StatusMessage.NodeReport;
-    return message.crossesGroups() && !(isPoll && to.group().equals(group()));
+    return !to.isForeign() && message.crossesGroups() && !(isPoll && to.group().equals(group()));
   }
 
   void sendVia(@Nullable Member relay, Member to, Message message) {
@@ -359,7 +366,21 @@ public final class LocalNode {
     environment.network().knock(at.peer(), done);
   }
 
+  /** To whichever node of that cluster has this address. */
+  void sendToAnyAt(String peer, long clusterId, Message message) {
+    environment.network().send(peer, across(clusterId, message, null));
+  }
+
+  private Envelope across(long clusterId, Message message, @Nullable Addressee to) {
+    var wrapped = new FollowMessage.Across(clusterId, message);
+    return new Envelope(
+        store.identity().clusterId(), member, epoch(), wrapped, Formats.WIRE, null, to);
+  }
+
   private Envelope envelope(Member to, Message message) {
+    if (to.isForeign()) {
+      return across(to.foreignClusterId(), message, Addressee.of(to.atHome()));
+    }
     return new Envelope(
         store.identity().clusterId(),
         member,

@@ -37,6 +37,7 @@ public sealed interface Message
         BackupMessage,
         DirectoryMessage,
         FileMessage,
+        FollowMessage,
         HeartbeatMessage,
         LinkMessage,
         LogMessage,
@@ -63,6 +64,7 @@ public sealed interface Message
       case Chunk _, BackupBytes _ -> Channel.BULK;
       case Ping ping when ping.isLarge() -> Channel.PINGS;
       case Via(Network.Envelope passed) -> passed.message().channel();
+      case FollowMessage.Across across -> across.message().channel();
       default -> Channel.CONTROL;
     };
   }

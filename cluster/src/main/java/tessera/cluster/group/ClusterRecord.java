@@ -16,16 +16,23 @@ import tessera.store.id.GroupId;
  *
  * @param origin only of a cluster that was restored or founded from another
  * @param place its {@link #group}, which is left out in a cluster of one partition
+ * @param source only of a cluster that was made as a follower
  */
 public record ClusterRecord(
     long clusterId,
     Config config,
     Roster roster,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClusterOrigin origin,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupId place) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupId place,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Source source) {
 
   public ClusterRecord {
     place = GroupId.SOLE.equals(place) ? null : place;
+  }
+
+  public ClusterRecord(
+      long clusterId, Config config, Roster roster, @Nullable ClusterOrigin origin, @Nullable GroupId place) {
+    this(clusterId, config, roster, origin, place, null);
   }
 
   public ClusterRecord(
@@ -89,11 +96,15 @@ public record ClusterRecord(
         config.formats().log() <= Formats.THIRD_LOG
             ? config.withFormats(Formats.Range.THIS_RELEASE.newest())
             : config;
-    return new ClusterRecord(clusterId, marked, Roster.LOST, origin, place);
+    return new ClusterRecord(clusterId, marked, Roster.LOST, origin, place, source);
   }
 
   public ClusterRecord with(Roster next) {
-    return new ClusterRecord(clusterId, config, next, origin, place);
+    return new ClusterRecord(clusterId, config, next, origin, place, source);
+  }
+
+  public ClusterRecord following(@Nullable Source other) {
+    return new ClusterRecord(clusterId, config, roster, origin, place, other);
   }
 
   public GroupId group() {
@@ -106,6 +117,6 @@ public record ClusterRecord(
 
   /** The same record, as the first of another group. */
   public ClusterRecord forGroup(GroupId other) {
-    return new ClusterRecord(clusterId, config, roster, origin, other);
+    return new ClusterRecord(clusterId, config, roster, origin, other, source);
   }
 }

@@ -53,6 +53,31 @@ public record Member(
     return place == null ? GroupId.SOLE : place;
   }
 
+  /**
+   * This run of that cluster as another cluster knows it: by a name that none of its own can have.
+   */
+  public Member foreign(long clusterId) {
+    return named(clusterId + "/" + name);
+  }
+
+  public boolean isForeign() {
+    return name.indexOf('/') >= 0;
+  }
+
+  /** Of a {@link #foreign} member. */
+  public long foreignClusterId() {
+    return Long.parseLong(name, 0, name.indexOf('/'), 10);
+  }
+
+  /** As its own cluster knows it. */
+  public Member atHome() {
+    return named(name.substring(name.indexOf('/') + 1));
+  }
+
+  private Member named(String other) {
+    return new Member(other, incarnation, diskId, peer, http, zone, place, locks);
+  }
+
   /** Whether the two are runs at one address, of which only one can be there to answer. */
   public boolean sharesAddressWith(Member other) {
     return peer.equals(other.peer);

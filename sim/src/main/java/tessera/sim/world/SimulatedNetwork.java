@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import tessera.cluster.env.FollowMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,6 +88,7 @@ public final class SimulatedNetwork {
     private static long payloadBytesOf(Message message) {
       return switch (message) {
         case LinkMessage.Via(Envelope passed) -> payloadBytesOf(passed.message());
+        case FollowMessage.Across across -> payloadBytesOf(across.message());
         case LinkMessage.Ping ping -> ping.padding().length;
         case LogMessage.Append append -> append.dataBytes();
         case WriteMessage.Forward batch -> batch.body().length;

@@ -1,0 +1,43 @@
+package tessera.cluster.env;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.Member;
+import tessera.store.checkpoint.Image;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.id.Token;
+import tessera.store.part.Blob;
+
+/**
+ * What a follower cluster and its source say to each other, besides the records, files and writes
+ * that travel as they do within a cluster.
+ */
+public sealed interface FollowMessage extends Message {
+  /** Every message between two clusters travels in one of these, which names its addressee's. */
+  record Across(long clusterId, Message message) implements FollowMessage {}
+
+  /** Asks any node who takes the writes. */
+  record AskOwner(boolean withMembers) implements FollowMessage {}
+
+  /** Its cluster's primary as far as it knows, and whether that is itself and takes writes. */
+  record Owner(@Nullable Member primary, boolean takesWrites, List<Member> members)
+      implements FollowMessage {}
+
+  /** Asks the owner's primary for all that it has acknowledged. */
+  record AskNewest(long id) implements FollowMessage {}
+
+  /** The end of its committed log, at a time after it was asked. */
+  record Newest(long id, Token token, LogId committed) implements FollowMessage {}
+
+  /** Asks a node to hold its group's image of this round, or else its newest. */
+  record AskCopy(long session, @Nullable Long round) implements FollowMessage {}
+
+  record Copy(long session, Image image, long round) implements FollowMessage {}
+
+  /** The heartbeat of a stream or a copy, which still needs the log after this position. */
+  record Pulling(long session, LogPosition needed) implements FollowMessage {}
+
+  /** The answer, with the merges' outputs that can be copied ahead. */
+  record Exporting(long session, boolean isKnown, List<Blob> offers) implements FollowMessage {}
+}

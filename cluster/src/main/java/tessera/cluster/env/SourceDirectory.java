@@ -1,0 +1,113 @@
+package tessera.cluster.env;
+
+import tessera.cluster.group.ClusterRecord;
+import java.time.Duration;
+import tessera.store.id.GroupId;
+import java.util.List;
+import tessera.cluster.group.Member;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.OptionalLong;
+import tessera.cluster.group.Source;
+import java.util.stream.Stream;
+/**
+ * The nodes and the primary of the cluster that this one follows, as far as this node has heard.
+ * All are {@linkplain Member#foreign foreign}, and hints on which no promise rests.
+ */
+public final class SourceDirectory {
+  private static final Duration ASK = Duration.ofMillis(200);
+  private static final Duration ASK_MEMBERS = Duration.ofSeconds(2);
+
+  /** After this long without its word, a primary is sent no writes and the others are asked. */
+  private static final Duration SILENT = Timeouts.DEFAULT.failover().unconfirmed();
+
+  private final LocalNode self;
+  private final IntervalTimer asking;
+  private final IntervalTimer askingMembers;
+  private volatile @Nullable Source source;
+  private List<Member> members = List.of();
+  private @Nullable Member primary;
+  private OptionalLong confirmedAt = OptionalLong.empty();
+  private int turn;
+
+  /** One referral is taken in a turn, or two nodes that name each other would be asked for ever. */
+  private boolean wasReferred;
+
+  SourceDirectory(LocalNode self) {
+    this.self = self;
+    this.asking = new IntervalTimer(self, ASK);
+    this.askingMembers = new IntervalTimer(self, ASK_MEMBERS);
+  }
+
+  void learn(ClusterRecord record) {
+    source = record.source();
+  }
+
+  /** Whether this node's cluster follows another. Any thread. */
+  public boolean isFollowed() {
+    return source != null;
+  }
+
+  public Optional<Source> recorded() {
+    return Optional.ofNullable(source);
+  }
+
+  public List<Member> members(GroupId group) {
+    return members.stream().filter(node -> node.group().equals(group)).toList();
+  }
+
+  /** The last that said of itself that it takes writes, unless it has since said otherwise. */
+  public Optional<Member> primary() {
+    return Optional.ofNullable(primary);
+  }
+
+  /** The same, if it has said so lately. */
+  public Optional<Member> workingPrimary() {
+    return primary()
+        .filter(node -> !self.isUnreachable(node))
+        .filter(_ -> confirmedAt.isPresent() && !self.passed(SILENT, confirmedAt.getAsLong()));
+  }
+
+  public void onOwner(Member from, FollowMessage.Owner answer) {
+    long clusterId = from.foreignClusterId();
+    if (recorded().filter(own -> own.clusterId() == clusterId).isEmpty()) {
+      return;
+    }
+    if (answer.members().size() > 1) {
+      members = answer.members().stream().map(node -> node.foreign(clusterId)).toList();
+      askingMembers.postpone(ASK_MEMBERS);
+    }
+    Member named = answer.primary() == null ? null : answer.primary().foreign(clusterId);
+    if (answer.takesWrites()) {
+      primary = from;
+      confirmedAt = OptionalLong.of(self.now());
+    } else if (named != null && !named.equals(from)) {
+      if (from.equals(primary)) {
+        confirmedAt = OptionalLong.empty();
+      }
+      if (workingPrimary().isEmpty() && !wasReferred) {
+        wasReferred = true;
+        self.send(named, new FollowMessage.AskOwner(false));
+      }
+    }
+  }
+
+  public void tick() {
+    Source known = source;
+    if (known == null || !asking.isDue()) {
+      return;
+    }
+    var ask = new FollowMessage.AskOwner(members.isEmpty() || askingMembers.isDue());
+    primary().ifPresent(node -> self.send(node, ask));
+    if (workingPrimary().isEmpty()) {
+      wasReferred = false;
+      List<String> peers =
+          Stream.concat(
+                  members(GroupId.primaryOf(known.partitions())).stream().map(Member::peer),
+                  known.peers().stream())
+              .distinct()
+              .toList();
+      self.sendToAnyAt(peers.get(Math.floorMod(turn++, peers.size())), known.clusterId(), ask);
+    }
+  }
+}
