@@ -1,6 +1,5 @@
 package tessera.cluster;
 
-import tessera.cluster.env.FollowMessage;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +13,7 @@ import tessera.cluster.env.FileMessage.AskFileList;
 import tessera.cluster.env.FileMessage.AskImage;
 import tessera.cluster.env.FileMessage.Chunk;
 import tessera.cluster.env.FileMessage.ImageReply;
+import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.HeartbeatMessage;
 import tessera.cluster.env.HeartbeatMessage.AskLatest;
 import tessera.cluster.env.HeartbeatMessage.Confirm;

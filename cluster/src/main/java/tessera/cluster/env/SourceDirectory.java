@@ -1,15 +1,16 @@
 package tessera.cluster.env;
 
-import tessera.cluster.group.ClusterRecord;
 import java.time.Duration;
-import tessera.store.id.GroupId;
 import java.util.List;
-import tessera.cluster.group.Member;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.OptionalLong;
-import tessera.cluster.group.Source;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.ClusterRecord;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Source;
+import tessera.store.id.GroupId;
+
 /**
  * The nodes and the primary of the cluster that this one follows, as far as this node has heard.
  * All are {@linkplain Member#foreign foreign}, and hints on which no promise rests.

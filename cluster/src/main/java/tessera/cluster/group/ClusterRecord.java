@@ -31,7 +31,11 @@ public record ClusterRecord(
   }
 
   public ClusterRecord(
-      long clusterId, Config config, Roster roster, @Nullable ClusterOrigin origin, @Nullable GroupId place) {
+      long clusterId,
+      Config config,
+      Roster roster,
+      @Nullable ClusterOrigin origin,
+      @Nullable GroupId place) {
     this(clusterId, config, roster, origin, place, null);
   }
 

@@ -1,6 +1,5 @@
 package tessera.sim.world;
 
-import tessera.cluster.env.FollowMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.LinkMessage;
 import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.Message;
