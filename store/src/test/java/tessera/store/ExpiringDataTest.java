@@ -146,6 +146,21 @@ class ExpiringDataTest {
   }
 
   @Test
+  void putsThatAFilterKeepsOutKeepNoDeleteOut() {
+    rig.save(json(lines(40, _ -> "{'put':{'id':'%s','stock':1}}".formatted(noise(60)))));
+    rig.save(json("{'delete_where':{'stock':5},'version':9}"));
+    rig.save(json(lines(400, n -> "{'delete':{'id':'k%d'},'version':1}".formatted(n))));
+    IntFunction<String> late =
+        n -> "{'put':{'id':'k%d','stock':5,'details':'%s'},'version':2}".formatted(n, noise(500));
+
+    int held = fill(n -> write(late.apply(n), null));
+
+    assertThat(held).isBetween(100, 399);
+    rig.save(json("{'delete_where':{'stock':1},'version':3}"));
+    assertThat(rig.stock()).isEmpty();
+  }
+
+  @Test
   void theVersionsOfListingsThatExistTakeNoneOfThatShare() {
     fill(
         n ->

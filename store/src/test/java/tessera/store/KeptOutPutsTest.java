@@ -129,6 +129,20 @@ class KeptOutPutsTest {
     assertThat(rig.stock().toString()).isEqualTo("{a=7}");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aNewerPatchThatMeetsItInARestoreLeavesItOutOnceItsFilterIsForgotten(boolean isPatchFirst) {
+    String patch =
+        "{'restore':{'id':'a','stock':1},"
+            + "'versions':{'deleted':true,'early':true,'fields':{'stock':110}}}\n";
+    save(DELETE + (isPatchFirst ? patch : PUT));
+    save("{'delete_where':{'brand':'draft'},'forget':true}");
+
+    save(isPatchFirst ? RESTORE : patch);
+
+    assertThat(ids()).isEmpty();
+  }
+
   @Test
   void itCountsAmongTheValuesThatAreHeld() {
     String half = "x".repeat(600_000);

@@ -82,9 +82,9 @@ public final class FieldVersions {
     return new FieldVersions(whole, newer, put == null ? null : put.without(isHeld));
   }
 
-  /** Whether a patch has given a field a version above this one. */
-  public boolean hasFieldAbove(long version) {
-    return ofFields().anyMatch(own -> own > version);
+  /** Whether a patch has given a field a version in this range. */
+  public boolean hasFieldBetween(long above, long atMost) {
+    return ofFields().anyMatch(own -> above < own && own <= atMost);
   }
 
   /** As an export gives them, with no values. Names are escaped for JSON. */

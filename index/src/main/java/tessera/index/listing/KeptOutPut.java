@@ -58,14 +58,19 @@ public final class KeptOutPut {
     return version;
   }
 
-  /** Its values are fitted to the schema afresh, since that may have changed. */
-  public Listing listing(byte[] id, Schema schema) {
+  /**
+   * On the line of a late operation. Its values are fitted to the schema afresh, since that may
+   * have changed.
+   */
+  public Operation.Put asPut(Operation late, long ownVersion, Schema schema) {
+    byte[] id = late.id();
     List<StoredMember> all = new ArrayList<>(MemberCursor.decode(members));
     all.replaceAll(member -> member.under(schema));
     byte[] quoted = StoredMember.quote(new String(id, UTF_8));
     all.add(new StoredMember(StoredMember.ID, StoredMember.NONE, new BytesRef(quoted)));
     Collections.sort(all);
-    return new Listing(StoredMember.encode(all), schema, id);
+    Listing listing = new Listing(StoredMember.encode(all), schema, id);
+    return new Operation.Put(late.line(), ownVersion, false, null, listing);
   }
 
   /** Names are escaped for JSON, here and in {@link #forEach}. */

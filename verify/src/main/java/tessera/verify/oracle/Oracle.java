@@ -367,6 +367,17 @@ public final class Oracle {
       return oldest.isPresent();
     }
 
+    private boolean isSelected(Item listing, long version) {
+      Schema schema = schemaAt(seq);
+      return filters
+          .oldestAbove(
+              version,
+              /* isRestore= */ false,
+              (it, _) ->
+                  Filters.ofWrite(schema).entry(it.name(), it.value()).test(under(schema, listing)))
+          .isPresent();
+    }
+
     private Line resolve(DependentLine dependent, String id) {
       ObjectNode plain = dependent.plain(id);
       Item listing = find(seq, id);
@@ -403,6 +414,7 @@ public final class Oracle {
       boolean isNewer = false;
       if (canBeJudged(line)) {
         List<Long> patches = stampsById.getOrDefault(id, new Stamps()).ofPatches();
+        Item held = stampsById.getOrDefault(id, new Stamps()).held;
         boolean isFirstNewer = !line.steps.isEmpty() && runPlain(line.steps.getFirst());
         isNewer = isFirstNewer;
         Item given = isFirstNewer && keepsNoField(line.steps.getFirst()) ? find(seq, id) : null;
@@ -420,6 +432,10 @@ public final class Oracle {
           List<String> newer = stamps.notOlderThan(stamps.ofEveryField() + 1);
           stamps.held =
               attributes().patched(put, newer, Objects.requireNonNullElse(stamps.held, put));
+          held = put;
+          for (Line step : line.steps.stream().skip(1).toList()) {
+            held = attributes().patched(held, step.names, step.members);
+          }
         } else if (!isFirstNewer || line.steps.getFirst().verb.equals("patch")) {
           patches =
               line.steps.stream()
@@ -430,6 +446,8 @@ public final class Oracle {
         if (isNewer
             && stamps.keptOutBy >= 0
             && patches.stream().anyMatch(version -> version > stamps.ofEveryField())
+            && (patches.stream().anyMatch(stamps::precedesFilter)
+                || isSelected(Objects.requireNonNull(held), stamps.ofEveryField()))
             && bringBack(stamps, null)
             && !existed
             && restore.isOfAbsentListing()) {

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
 import tessera.index.listing.ExactFilter;
 import tessera.index.listing.FieldVersions;
 import tessera.index.listing.FilterRows;
@@ -35,6 +35,22 @@ public final class DeletedFilters {
 
   /** A row as a line has left it. */
   record Change(int line, FieldVersions row) {}
+
+  /** Bounds one job's look-ups. A put needs many only if many filters begin with its values. */
+  static final class LookUps {
+    /** A second's worth or two. */
+    private static final int MOST = 1_000_000;
+
+    private long spent;
+
+    private void spend(int count, int line) {
+      if ((spent += count) > MOST) {
+        throw Refusal.Code.TOO_LARGE.because(
+            "line %d: too many combinations of values must be compared with newer deletes by filter; split the batch, or shorten its lists"
+                .formatted(line));
+      }
+    }
+  }
 
   /** Where a put's values lead: to a filter, or to the branch of longer ones. */
   private record Place(ExactFilter filter, boolean isBranch) {
@@ -135,13 +151,9 @@ public final class DeletedFilters {
    * @param sent the listing without them, or null for a restore, which does not have it. That came
    *     from the same snapshot as any restored filter, and so is not judged by those.
    * @param versions those of the listing after the put
-   * @param beforeLookUps hears how many there will be from each branch but the root, and may throw
    */
   OptionalLong select(
-      Operation.Put admitted,
-      @Nullable Listing sent,
-      FieldVersions versions,
-      IntConsumer beforeLookUps) {
+      Operation.Put admitted, @Nullable Listing sent, FieldVersions versions, LookUps lookUps) {
     long own = versions.wholeVersion();
     if (newest <= own) {
       return OptionalLong.empty();
@@ -158,7 +170,7 @@ public final class DeletedFilters {
         if (places.get(i).isBranch) {
           List<Step> steps = FilterRows.stepsFrom(branchAt(keys.get(i), found));
           List<Place> next = placesAfter(filter, steps, own, values);
-          beforeLookUps.accept(next.size());
+          lookUps.spend(next.size(), admitted.line());
           deeper.addAll(next);
         } else {
           FieldVersions row = rowAt(admitted.line(), keys.get(i), found);

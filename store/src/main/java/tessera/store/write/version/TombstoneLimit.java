@@ -23,6 +23,22 @@ final class TombstoneLimit {
 
   private static final long UNWEIGHED = -1;
 
+  /** How much of the disk a line may fill. Those of a smaller share cannot keep the others out. */
+  enum Share {
+    OF_ABSENT_ID(1 / 3.0),
+
+    /** The put that a filter keeps out stands for a put and the delete of its listing. */
+    OF_LATE_PUT_OF_KNOWN_ID(0.45),
+
+    OF_REMOVAL(0.5);
+
+    private final double ofDisk;
+
+    Share(double ofDisk) {
+      this.ofDisk = ofDisk;
+    }
+  }
+
   private final Manifest base;
   private final DiskState disk;
   private final long versionBytes;
@@ -37,12 +53,10 @@ final class TombstoneLimit {
   /**
    * For a line with which a flush has added so much. A short disk has a rule of its own for
    * deletes, which are what makes room there.
-   *
-   * @param removesListing such a line has a larger share, so that the others cannot keep it out
    */
-  void admit(int line, long addedBytes, boolean removesListing) {
+  void admit(int line, long addedBytes, Share share) {
     if (!disk.takesOnlyDeletes()) {
-      requireAtMost(disk.capacityBytes() / (removesListing ? 2 : 3) - addedBytes, line);
+      requireAtMost((long) (share.ofDisk * (double) disk.capacityBytes()) - addedBytes, line);
     }
   }
 

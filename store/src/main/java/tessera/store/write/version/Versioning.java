@@ -36,6 +36,7 @@ import tessera.store.write.Batch;
 import tessera.store.write.DeleteCollector;
 import tessera.store.write.DiskState;
 import tessera.store.write.ListingId;
+import tessera.store.write.version.TombstoneLimit.Share;
 import tessera.store.write.version.VersionTable.Entry;
 import tessera.store.write.version.VersionTable.Found;
 
@@ -48,9 +49,6 @@ import tessera.store.write.version.VersionTable.Found;
  * may have made the row after the delete's had gone.
  */
 public final class Versioning {
-  /** A second's worth or two. A put needs many only if many filters begin with its values. */
-  private static final int MAX_FILTER_LOOK_UPS = 1_000_000;
-
   /** An entry that has changed, and its row's bytes. */
   private record Written(Entry entry, byte[] bytes) {}
 
@@ -219,7 +217,7 @@ public final class Versioning {
     private boolean broughtBack;
     private long absentBytes;
     private final DeletedFilters filters;
-    private long filterLookUps;
+    private final DeletedFilters.LookUps lookUps = new DeletedFilters.LookUps();
     private boolean changesFilters;
 
     /** Takes what {@link #filtersFor} gave for the batch, on the same base. */
@@ -241,7 +239,7 @@ public final class Versioning {
                 changesFilters = true;
                 if (change.row().hasNewerFields() && !place.versions().hasNewerFields()) {
                   absentBytes += bytes.length + key.bytes().length;
-                  limit.admit(change.line(), acceptedAbsentBytes + absentBytes, true);
+                  limit.admit(change.line(), acceptedAbsentBytes + absentBytes, Share.OF_REMOVAL);
                 }
               });
     }
@@ -262,6 +260,7 @@ public final class Versioning {
       }
       byte[] restored = line.restored();
       long bytesBefore = sizeBytes;
+      Share share = listing == null ? Share.OF_ABSENT_ID : Share.OF_REMOVAL;
       broughtBack = false;
       Operation admitted =
           restored == null
@@ -270,9 +269,8 @@ public final class Versioning {
       if (broughtBack) {
         return admitted;
       } else if (admitted instanceof Operation.Put put && isKeptOut(line, put, now)) {
-        // For an id that is remembered already, it stands for a put and the delete of its listing.
-        boolean isKnown = listing != null || now.deleteRank() != NOT_DELETED;
-        countIfRemembered(line, sizeBytes - bytesBefore, isKnown);
+        boolean isKnown = listing == null && now.deleteRank() != NOT_DELETED;
+        countIfRemembered(line, bytesBefore, isKnown ? Share.OF_LATE_PUT_OF_KNOWN_ID : share);
         return listing == null
             ? null
             : new Operation.Delete(put.line(), put.version(), false, put.origin(), put.id());
@@ -283,7 +281,7 @@ public final class Versioning {
       } else if (operation instanceof Operation.Delete
           ? now.deleteRank() == NOT_DELETED
           : listing == null && sizeBytes > bytesBefore) {
-        countIfRemembered(line, sizeBytes - bytesBefore, listing != null);
+        countIfRemembered(line, bytesBefore, share);
       }
       return admitted;
     }
@@ -302,18 +300,7 @@ public final class Versioning {
     private boolean keepOutIfSelected(
         Batch.Line line, Operation.Put admitted, @Nullable Listing sent) {
       Entry entry = entryOf(line.id());
-      OptionalLong oldest =
-          filters.select(
-              admitted,
-              sent,
-              entry.versions(),
-              count -> {
-                if ((filterLookUps += count) > MAX_FILTER_LOOK_UPS) {
-                  throw Refusal.Code.TOO_LARGE.because(
-                      "line %d: too many combinations of values must be compared with newer deletes by filter; split the batch, or shorten its lists"
-                          .formatted(admitted.line()));
-                }
-              });
+      OptionalLong oldest = select(admitted, sent, entry.versions());
       if (oldest.isPresent()) {
         KeptOutPut put = KeptOutPut.of(admitted.listing(), oldest.getAsLong(), schema);
         FieldVersions next = entry.versions();
@@ -321,6 +308,25 @@ public final class Versioning {
         hold(line, entry, (holdsValues ? next : holding(next, admitted::listing)).keeping(put));
       }
       return oldest.isPresent();
+    }
+
+    private OptionalLong select(Operation.Put put, @Nullable Listing sent, FieldVersions versions) {
+      return filters.select(put, sent, versions, lookUps);
+    }
+
+    /**
+     * Whether the patches of one side of a restore may bring back the put that the other holds. A
+     * patch that is newer than the filter may have replaced an older one. It tells nothing once no
+     * filter selects the put without it, as after {@code forget}.
+     */
+    private boolean mayBringBack(Operation late, FieldVersions holder, FieldVersions other) {
+      KeptOutPut kept = holder.keptOut();
+      if (kept == null || !other.hasFieldBetween(holder.wholeVersion(), Long.MAX_VALUE)) {
+        return false;
+      }
+      Operation.Put put = holder.amended(kept.asPut(late, holder.wholeVersion(), schema), schema);
+      return other.hasFieldBetween(holder.wholeVersion(), kept.version() - 1)
+          || select(put, put.listing(), holder).isPresent();
     }
 
     /**
@@ -334,10 +340,8 @@ public final class Versioning {
       if (kept.version() < table.floor()) {
         return Optional.empty();
       }
-      Listing held = kept.listing(late.id(), schema);
       Operation.Put put =
-          versions.amended(
-              new Operation.Put(late.line(), versions.wholeVersion(), false, null, held), schema);
+          versions.amended(kept.asPut(late, versions.wholeVersion(), schema), schema);
       // Even where a newer patch has made it stale, it tells what the filter would have met.
       Listing then = late instanceof Operation.Patch it ? put.listing().patched(it) : put.listing();
       if (keepOutIfSelected(line, put, then)) {
@@ -349,13 +353,13 @@ public final class Versioning {
       return Optional.of(put);
     }
 
-    private void countIfRemembered(Batch.Line line, long addedBytes, boolean existed) {
+    private void countIfRemembered(Batch.Line line, long bytesBefore, Share share) {
       Written row = own.get(line.id());
       if (row == null || row.entry.deleteRank() == NOT_DELETED) {
         return;
       }
-      absentBytes += addedBytes + line.id().bytes().length;
-      limit.admit(line.operation().line(), acceptedAbsentBytes + absentBytes, existed);
+      absentBytes += sizeBytes - bytesBefore + line.id().bytes().length;
+      limit.admit(line.operation().line(), acceptedAbsentBytes + absentBytes, share);
     }
 
     private @Nullable Operation judge(
@@ -484,9 +488,8 @@ public final class Versioning {
         }
         Operation result = isPut || isStale ? null : whole;
         // The put and a late patch may meet here, one from the export and one from the cluster.
-        // A newer patch may have replaced that one.
         FieldVersions other = applies ? now.versions() : restored;
-        return kept != null && other.hasFieldAbove(next.wholeVersion())
+        return kept != null && mayBringBack(whole, applies ? restored : own, other)
             ? bringBack(line, kept).orElse(result)
             : result;
       }
