@@ -1,5 +1,7 @@
 package tessera.index.search.fuzzy;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ import tessera.index.text.Synonyms;
  * else those of the rules, which are then kept for the next cursor.
  */
 final class QuerySynonyms {
+  /** A long query that repeats a phrase may have millions. */
+  private static final int MAX_LISTED = 256;
+
   private final CursorSynonyms kept;
   private final SearchContext context;
   private final ParsedQuery query;
@@ -23,6 +28,12 @@ final class QuerySynonyms {
   private final @Nullable Synonyms rules;
 
   private boolean hasTypos;
+
+  // What the rules gave when they were first asked, unless it was too much.
+  private @Nullable List<Given> ofWords;
+  private @Nullable List<PartSynonym> ofParts;
+
+  private record Given(Synonym synonym, boolean isOfStart) {}
 
   QuerySynonyms(
       ParsedQuery query, Synonyms rules, @Nullable CursorSynonyms ofCursor, SearchContext context) {
@@ -42,12 +53,20 @@ final class QuerySynonyms {
     if (rules == null) {
       kept.of(CursorSynonyms.AS_TYPED).forEach(found);
       kept.of(CursorSynonyms.COMPLETED).forEach(completed);
+    } else if (ofWords != null) {
+      ofWords.forEach(given -> (given.isOfStart ? completed : found).accept(given.synonym));
     } else {
+      List<Given> all = new ArrayList<>();
       rules.forEachOf(
           query,
-          found.andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym)),
-          completed.andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym)),
+          found
+              .andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym))
+              .andThen(synonym -> list(new Given(synonym, false), all)),
+          completed
+              .andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym))
+              .andThen(synonym -> list(new Given(synonym, true), all)),
           context);
+      ofWords = all.size() < MAX_LISTED ? all : null;
     }
   }
 
@@ -55,8 +74,12 @@ final class QuerySynonyms {
   void forEachOfParts(Consumer<PartSynonym> found) {
     if (rules == null) {
       kept.forEachOfParts(found);
+    } else if (ofParts != null) {
+      ofParts.forEach(found);
     } else {
-      rules.forEachOfParts(query, found.andThen(kept::add), context);
+      List<PartSynonym> all = new ArrayList<>();
+      rules.forEachOfParts(query, found.andThen(kept::add).andThen(one -> list(one, all)), context);
+      ofParts = all.size() < MAX_LISTED ? all : null;
     }
   }
 
@@ -86,5 +109,11 @@ final class QuerySynonyms {
     return present == null || hasTypos || !typos
         ? kept
         : kept.withTypos(found -> present.forEachDespiteTypos(query, found, context));
+  }
+
+  private static <T> void list(T one, List<T> all) {
+    if (all.size() < MAX_LISTED) {
+      all.add(one);
+    }
   }
 }
