@@ -52,6 +52,16 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
    */
   public abstract void mark(int[] batch, int count, int[] marks, int mark);
 
+  /** As {@link #mark}, by reading the members of the range that the docs lie in. */
+  void markByReading(int from, int to, DocMarks marks, int mark) {
+    int[] postings = marks.members;
+    for (int next = from; next < to; ) {
+      int count = decodePostings(next, postings);
+      marks.add(postings, 0, count, mark);
+      next = count < postings.length ? to : PostingList.docOf(postings[count - 1]) + 1;
+    }
+  }
+
   /** Whether any member has the word in a headline field. Never so for a keyword. */
   public abstract boolean hasHeadline();
 

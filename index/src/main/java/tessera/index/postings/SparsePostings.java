@@ -349,6 +349,43 @@ public final class SparsePostings extends ListedPostings {
     }
   }
 
+  @Override
+  void markByReading(int from, int to, DocMarks marks, int mark) {
+    int first = countBelow(from);
+    int end = Math.min(size, countBelow(to));
+    int window = from >>> WINDOW_SHIFT;
+    int windowEnd = wide ? end : countBelowWindow(window + 1);
+    int[] likely = marks.members;
+    for (int start = first; start < end; start += likely.length) {
+      int count = decodeLikely(start, Math.min(end, start + likely.length), marks, likely);
+      for (int i = 0; i < count; i++) {
+        while (likely[i] >= windowEnd) {
+          windowEnd = countBelowWindow(++window + 1);
+        }
+        int doc = (wide ? 0 : window << WINDOW_SHIFT) | member(likely[i]);
+        marks.add(doc, mark | headlineBit(likely[i]));
+      }
+    }
+  }
+
+  /** Writes the indexes of those members between two that may be among the docs. */
+  private int decodeLikely(int first, int end, DocMarks marks, int[] likely) {
+    int count = 0;
+    int index = first;
+    for (; !wide && index + 4 <= end; index += 4) {
+      long four = bytes.longAt(membersOffset + (long) index * Short.BYTES);
+      for (int i = 0; i < 4; i++) {
+        likely[count] = index + i;
+        count += marks.mayHave((int) (four >>> (Short.SIZE * i)));
+      }
+    }
+    for (; index < end; index++) {
+      likely[count] = index;
+      count += marks.mayHave(member(index));
+    }
+    return count;
+  }
+
   /** A loop with no call. Returns false if some bucket was too long for its probe. */
   private boolean markNarrow(
       int[] batch, int count, int[] marks, int always, long bits, int byBit) {

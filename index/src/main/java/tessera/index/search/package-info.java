@@ -11,8 +11,10 @@
  * comes from {@code RankOrder}, and an export from a {@code RankMerge}; an order by value comes
  * from a {@code SortedPage}.
  *
- * <p>With a prefix, typos or synonyms each word is a {@code QueryTerm} with several lists, and
- * their {@code UnionPostings} stand in a plan as one clause. {@code MatchTiers} divides the matches
+ * <p>With a prefix, typos or synonyms each word is a {@code QueryTerm} with several lists, which
+ * make a {@code UnionPostings}. A {@code Sieve} lists the docs that may have enough of the words,
+ * and the {@code Grader} says how well each has them. Each {@code Level} of matches takes its own
+ * from that one pass, and stands in a plan as one clause. {@code MatchTiers} divides the matches
  * into exact and near ones, with several plans for a segment; a {@code GradedPage} orders the near
  * ones.
  *

@@ -112,7 +112,9 @@ public final class FacetCollector {
   }
 
   private long total(FacetGroup group, MatchTiers matches, long bound) {
-    if (!group.facets().isEmpty() || order.countNeedsSurvey(matches.exact(), bound)) {
+    if (!group.facets().isEmpty()) {
+      order.survey(matches.all(), bound);
+    } else if (order.countNeedsSurvey(matches.exact(), bound)) {
       order.survey(matches.exact(), bound);
     }
     return matches.count(bound);

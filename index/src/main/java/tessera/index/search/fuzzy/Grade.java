@@ -1,13 +1,20 @@
 package tessera.index.search.fuzzy;
 
 /**
- * A listing's <i>grade</i> puts near matches in order, least first: by words missing, then by
- * whether a word needs a typo, then by words outside the headline, then by letters missing. Long
- * words tend to be rare ones, and their length depends on no other listing.
+ * A listing's <i>grade</i> puts matches in order, least first. The exact ones have the first two.
+ * Near ones go by words missing, then by whether a word needs a typo, then by words outside the
+ * headline, then by letters missing. Long words tend to be rare ones, and their length depends on
+ * no other listing.
  */
 public final class Grade {
   /** Worse than any. */
   public static final int ANY = Integer.MAX_VALUE;
+
+  /** That of an exact match with every word in its headline. */
+  static final int IN_HEADLINE = 0;
+
+  /** That of any other exact match. */
+  static final int EXACT = 1;
 
   // A grade's parts. Each is more than all that a query can add up to in the parts before it.
   static final int OUTSIDE_HEADLINE = 1 << 13;
@@ -15,11 +22,6 @@ public final class Grade {
   static final int MISSING_WORD = 1 << 21;
 
   private Grade() {}
-
-  /** What having a word of so many letters, outside the headline, adds. */
-  static int ofHaving(int letters) {
-    return OUTSIDE_HEADLINE - MISSING_WORD - letters;
-  }
 
   /** The best of a near match that lacks so many words. */
   static int bestLacking(int missing) {

@@ -2,7 +2,6 @@ package tessera.index.search.fuzzy;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.MatchCache;
 import tessera.index.search.request.MatchOptions;
 import tessera.index.segment.IndexView;
@@ -11,8 +10,8 @@ import tessera.index.segment.SearchCaches;
 import tessera.index.segment.Segment;
 
 /**
- * What the {@link NearMatches} of one search's segments share. From the docs read so far it guesses
- * how many words will be given up. A wrong guess costs time, and changes no answer.
+ * What the {@link Levels} of one search's segments share. From the docs read so far it guesses how
+ * many words will be given up. A wrong guess costs time, and changes no answer.
  */
 final class LevelSurvey {
   /** Fewer matches are a poor guide to how many there are. */
@@ -30,6 +29,8 @@ final class LevelSurvey {
   /** A smaller one is quickly read, and soon merged away. */
   private static final int MIN_CACHED_SEGMENT = 4_096;
 
+  private static final int MIN_DOCS_TO_READ = 1 << 10;
+
   /** A search box seldom shows many hits, or counts them. */
   private static final int LESS_FOR_A_KEYSTROKE = 16;
 
@@ -37,86 +38,68 @@ final class LevelSurvey {
   private final Supplier<long[]> wording;
   private final boolean most;
 
-  /**
-   * Such a search has one level, and seldom repeats. A plan then costs less than grading it all.
-   */
-  final boolean isPlainKeystroke;
-
   /** Once a word is given up, more are until so many listings match. */
   private final int wanted;
 
   private final int maxKept;
   private final int keptOfLarge;
   private final long docCount;
-  private final DocBatch batch;
 
-  // By the number of words missing.
+  // By the number of a level, plus one.
   private final long[] found;
   private final long[] read;
 
-  private @Nullable WordBitmaps bitmaps;
-  private long @Nullable [] words;
+  private long @Nullable [] exactWording;
+  private long @Nullable [] nearWording;
 
-  LevelSurvey(
-      IndexView view,
-      int wordCount,
-      MatchOptions options,
-      Supplier<long[]> wording,
-      DocBatch batch) {
+  LevelSurvey(IndexView view, int wordCount, MatchOptions options, Supplier<long[]> wording) {
     this.view = view;
     this.wording = wording;
     most = options.most();
-    isPlainKeystroke = options.prefix() && !most;
     wanted = Math.max(MatchTiers.ENOUGH, options.candidates(wordCount));
     int divisor = options.prefix() && options.candidates(wordCount) == 0 ? LESS_FOR_A_KEYSTROKE : 1;
     maxKept = MAX_KEPT / divisor;
     keptOfLarge = KEPT_OF_LARGE / divisor;
-    this.batch = batch;
     long docs = 0;
     for (LiveSegment live : view.segments()) {
       docs += live.segment().size();
     }
     docCount = docs;
-    found = new long[wordCount];
-    read = new long[wordCount];
-  }
-
-  WordBitmaps bitmaps() {
-    if (bitmaps == null) {
-      bitmaps = new WordBitmaps(found.length, batch);
-    }
-    return bitmaps;
+    found = new long[wordCount + 1];
+    read = new long[wordCount + 1];
   }
 
   MatchCache cache() {
     return MatchCache.of(view);
   }
 
-  /** That of a segment's levels in the cache. Null if they are not to be kept. */
-  long @Nullable [] keyOf(Segment segment) {
-    if (!SearchCaches.ARE_ON
-        || segment.size() < MIN_CACHED_SEGMENT
-        || !segment.bytes().isLasting()) {
+  /** That of a segment's exact level in the cache. Null if it is not to be kept. */
+  long @Nullable [] keyOfExact(Segment segment) {
+    if (!isWorthKeeping(segment)) {
       return null;
     }
-    words = words == null ? wording.get() : words;
-    long[] key = new long[2 + words.length];
-    key[0] = segment.serial();
-    // Negative, as no list's address is.
-    key[1] = most ? -wanted : -1;
-    System.arraycopy(words, 0, key, 2, words.length);
-    return words.length == 0 ? null : key;
+    exactWording = exactWording == null ? wording.get() : exactWording;
+    return keyOf(segment, 0, exactWording);
   }
 
-  /** Hears how many of some more docs lack just so many words. */
-  void add(int missing, int matches, int docs) {
-    found[missing] += matches;
-    read[missing] += docs;
+  /** The same for its other levels. */
+  long @Nullable [] keyOfNear(Segment segment) {
+    if (!isWorthKeeping(segment)) {
+      return null;
+    }
+    nearWording = nearWording == null ? wording.get() : nearWording;
+    return keyOf(segment, most ? wanted : 1, nearWording);
   }
 
-  /** False once it seems that enough listings have every word. */
-  boolean mayGiveUpWords() {
-    return most && found[0] < MIN_SAMPLE;
+  /** Hears how many of some more docs are of a level. */
+  void add(int level, int matches, int docs) {
+    found[level + 1] += matches;
+    read[level + 1] += docs;
+  }
+
+  /** A guess at the share of all docs that are of a level, or 0 if none has been read for it. */
+  double shareOf(int level) {
+    return read[level + 1] == 0 ? 0 : (found[level + 1] + 0.5) / (double) read[level + 1];
   }
 
   /** Whether a segment that has kept so many matches of a level should look for more. */
@@ -125,21 +108,36 @@ final class LevelSurvey {
     for (int fewer = 1; fewer < missing; fewer++) {
       better += expected(fewer);
     }
-    return (missing == 0 || mayGiveUpWords())
-        && better < (long) MARGIN * wanted
+    return better < (long) MARGIN * wanted
         && (expected(missing) <= maxKept || kept * docCount < (long) keptOfLarge * segmentSize);
   }
 
   /** About how many docs hold the matches that a segment should keep of a level. */
   long docsToRead(int missing, int segmentSize) {
-    return read[missing] == 0
-        ? 0
-        : expected(missing) <= maxKept
-            ? read[missing]
+    long docs =
+        expected(missing) <= maxKept
+            ? read[missing + 1]
             : (long) keptOfLarge * segmentSize / expected(missing);
+    return Long.highestOneBit(Math.max(MIN_DOCS_TO_READ, docs));
   }
 
-  private long expected(int missing) {
-    return found[missing] < MIN_SAMPLE ? found[missing] : found[missing] * docCount / read[missing];
+  private long expected(int level) {
+    long matches = found[level + 1];
+    return matches < MIN_SAMPLE ? matches : matches * docCount / read[level + 1];
+  }
+
+  private static boolean isWorthKeeping(Segment segment) {
+    return SearchCaches.ARE_ON
+        && segment.size() >= MIN_CACHED_SEGMENT
+        && segment.bytes().isLasting();
+  }
+
+  private static long @Nullable [] keyOf(Segment segment, int kind, long[] words) {
+    long[] key = new long[2 + words.length];
+    key[0] = segment.serial();
+    // Negative, as no list's address is.
+    key[1] = ~kind;
+    System.arraycopy(words, 0, key, 2, words.length);
+    return words.length == 0 ? null : key;
   }
 }

@@ -12,7 +12,7 @@ import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
 import tessera.index.search.plan.Requirement;
-import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.WordClause;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.MatchOptions;
 import tessera.index.search.request.Order;
@@ -227,7 +227,6 @@ public final class MatchTiers {
   }
 
   public QueryTerms queryTerms() {
-    var _ = near();
     boolean isLoose = !query.words().isEmpty() && widen();
     return new QueryTerms(queryExpansion.segments(), queryExpansion.words(), isLoose, batch);
   }
@@ -369,7 +368,7 @@ public final class MatchTiers {
     if (exactly == null) {
       return null;
     }
-    List<UnionPostings> words = new ArrayList<>(further.words());
+    List<WordClause> words = new ArrayList<>(further.words());
     words.addAll(exactly.words());
     return matches(terms, new Requirement(words, further.filters()));
   }

@@ -121,8 +121,7 @@ final class QueryExpansion {
       makeTerms();
       findTogether(term -> term.exact);
 
-      LevelSurvey survey =
-          new LevelSurvey(view, distinct.size(), matchOptions, this::wording, batch);
+      LevelSurvey survey = new LevelSurvey(view, distinct.size(), matchOptions, this::wording);
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }

@@ -69,11 +69,6 @@ final class QueryTerm {
     return mayHaveTypos;
   }
 
-  /** Whether its guesses are all that counts besides its exact forms. */
-  boolean hasOnlyGuesses() {
-    return !mayHaveTypos && nearStarts == null && standIn == null;
-  }
-
   /** A bit for each decision about it that other listings had a say in. */
   int decisions() {
     return (mayHaveTypos ? 1 : 0) | (nearStarts == null ? 0 : 2) | (standIn == null ? 0 : 4);

@@ -10,12 +10,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import tessera.index.SearchContext;
-import tessera.index.postings.Postings;
 import tessera.index.search.plan.Clause;
+import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
-import tessera.index.search.plan.DocMarks;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Requirement;
@@ -28,19 +26,7 @@ import tessera.index.segment.LiveSegment;
  */
 public final class SegmentTerms {
 
-  /**
-   * The words that the segment may have, rarest first: their places in the query, and who has them.
-   */
-  private record Present(int[] numbers, List<UnionPostings> holders) {}
-
   private static final int WORDS_PER_YIELD_POINT = 16;
-
-  /** So few are graded sooner than the exact matches among them are ruled out. */
-  private static final int FEW_TO_GRADE = 32;
-
-  // The marks of a doc that has a word.
-  private static final int EXACTLY = 2 * Postings.IN_HEADLINE;
-  private static final int INEXACTLY = 2 * EXACTLY;
 
   final LiveSegment live;
 
@@ -54,10 +40,11 @@ public final class SegmentTerms {
   private final @Nullable UnionPostings[] exact;
   private final @Nullable UnionPostings[] inexact;
   private final @Nullable UnionPostings[] loose;
-  private final int allLetters;
+  final int allLetters;
   private @Nullable UnionPostings anyInexact;
-  private @Nullable Present present;
-  private @Nullable NearMatches levels;
+  private int @Nullable [] presentPlaces;
+  private int @Nullable [] exactPlaces;
+  private @Nullable Levels levels;
 
   SegmentTerms(
       LiveSegment live,
@@ -92,7 +79,14 @@ public final class SegmentTerms {
       all.add(exact(word));
     }
     // One word usually has matches, and the page then needs few of the small segments.
-    return all.size() == 1 || hasLead(all) ? new Requirement(all, List.of()) : null;
+    if (all.size() > 1 && !hasLead(all)) {
+      return null;
+    }
+    if (all.size() == 1 || all.stream().allMatch(word -> word.asWord() != null)) {
+      return new Requirement(List.copyOf(all), List.of());
+    }
+    Level level = levels().exact();
+    return level.size() == 0 ? null : new Requirement(List.of(level), List.of());
   }
 
   /** Whether one listing has a word. */
@@ -122,21 +116,13 @@ public final class SegmentTerms {
     if (missing == 0 && !(mayHaveInexact() && mayHaveAll())) {
       return;
     }
-    if (missing == 0 && survey.isPlainKeystroke && !hasOnlyGuesses()) {
-      if (hasLead(present())) {
-        Requirement exactly = allExactly();
-        List<DocFilter> inexact = exactly == null ? List.of() : List.of(notAll(exactly.words()));
-        requirements.accept(new Requirement(present(), inexact), leastGradeWithAll());
-      }
-    } else {
-      Clause level = levels().get(missing);
-      List<Clause> clauses =
-          mayLackAllTelling(missing) ? List.of(level, anyTelling()) : List.of(level);
-      if (level.size() > 0 && clauses.getLast().size() > 0) {
-        requirements.accept(
-            new Requirement(List.of(), List.of(), clauses),
-            missing > 0 ? missing * MISSING_WORD : leastGradeWithAll());
-      }
+    Level level = levels().near(missing, batch);
+    List<Clause> clauses =
+        mayLackAllTelling(missing) ? List.of(level, anyTelling()) : List.of(level);
+    if (level.size() > 0 && clauses.getLast().size() > 0) {
+      requirements.accept(
+          new Requirement(List.of(), List.of(), clauses),
+          missing > 0 ? missing * MISSING_WORD : leastGradeWithAll());
     }
   }
 
@@ -162,94 +148,15 @@ public final class SegmentTerms {
    */
   public int readGraded(Matches matches, int missing, int from, int want, int worst) {
     Plan plan = matches.plan;
-    if (plan.plainLead() instanceof NearMatches.Level level) {
-      int next = level.readGraded(from, plan.end(), want, worst);
+    if (plan.plainLead() instanceof Level level) {
+      int next = level.readGraded(from, plan.end(), want, worst, batch);
       batch.keepScored((docs, count) -> DocFilter.keepAll(plan.filters(), docs, count));
       return next;
     }
     int next = matches.read(from, plan.end(), want, batch);
-    if (missing > 0) {
-      gradeByProbing(missing);
-      return next;
-    }
-    // Without a word lacking, every near match has a typo.
-    Arrays.fill(batch.aside().scores, 0, batch.count, TYPO + words.size() * OUTSIDE_HEADLINE);
-    for (int word = 0; word < words.size() && batch.count > 0; word++) {
-      batch.aside().score(loose(word)::keepHeadline, batch.docs, batch.count, -OUTSIDE_HEADLINE);
-      batch.keepScoring(
-          0, Math.min(worst, MISSING_WORD) + (words.size() - 1 - word) * OUTSIDE_HEADLINE);
-    }
+    batch.count =
+        levels().known(missing).keepGraded(batch.docs, batch.aside().scores, batch.count, worst);
     return next;
-  }
-
-  /** Keeps those of the batch that lack no more than so many words, and grades them. */
-  void gradeByProbing(int mostMissing) {
-    DocMarks marks = batch.marks();
-    marks.start();
-    int[] numbers = bySize().numbers;
-    Arrays.fill(batch.aside().scores, 0, batch.count, gradeOfNone());
-    for (int i = 0; i < numbers.length && batch.count > 0; i++) {
-      marks.clear();
-      exact(numbers[i]).mark(marks, EXACTLY);
-      inexact(numbers[i]).mark(marks, INEXACTLY);
-      addMarks(marks.bits, Grade.ofHaving(letters(numbers[i])));
-      batch.keepScoring(0, Grade.worstLacking(mostMissing + numbers.length - 1 - i));
-    }
-  }
-
-  private void addMarks(int[] marks, int ofHaving) {
-    int[] grades = batch.aside().scores;
-    for (int i = 0, count = batch.count; i < count; i++) {
-      int mark = marks[i];
-      int has = -mark >> (Integer.SIZE - 1);
-      int lacksExactly = ((mark & EXACTLY) - 1) >> (Integer.SIZE - 1);
-      grades[i] =
-          (grades[i] + (has & ofHaving) - (mark & Postings.IN_HEADLINE) * OUTSIDE_HEADLINE)
-              | (has & lacksExactly & TYPO);
-    }
-  }
-
-  /**
-   * Keeps the near matches that lack no word, and those others that it would cost more to rule out.
-   *
-   * @param source holds all the docs
-   */
-  int keepLikelyWithAll(@Nullable UnionPostings source, int[] docs, int count) {
-    int kept = DocFilter.keepAll(holders(true, source), docs, count);
-    return kept > FEW_TO_GRADE && !anyInexact().equals(source) && anyInexact().isGauged()
-        ? anyInexact().keep(docs, kept)
-        : kept;
-  }
-
-  /** Keeps the listings that lack just so many words, and are no exact matches. */
-  int keepLacking(int missing, @Nullable UnionPostings source, int[] docs, int count) {
-    if (missing > 0) {
-      return new MinimumMatch(present(), words.size() - missing, batch.aside()).keep(docs, count);
-    }
-    List<UnionPostings> tests = holders(true, source);
-    tests.addAll(holders(false, source));
-    int kept = DocFilter.keepAll(tests, docs, count);
-    if (kept == 0) {
-      return 0;
-    }
-    List<UnionPostings> inDoubt = new ArrayList<>(words.size());
-    for (int word = 0; word < words.size(); word++) {
-      if (!inexact(word).isEmpty()) {
-        inDoubt.add(exact(word));
-      }
-    }
-    return notAll(inDoubt).keep(docs, kept);
-  }
-
-  /** Those of the words that are one list, and so the quickest to test, or else of the others. */
-  private List<UnionPostings> holders(boolean ofOneList, @Nullable UnionPostings except) {
-    List<UnionPostings> some = new ArrayList<>(words.size());
-    for (UnionPostings word : present()) {
-      if (word.isOneList() == ofOneList && !word.equals(except)) {
-        some.add(word);
-      }
-    }
-    return some;
   }
 
   /** Those that have any word in some way that counts as a typo. */
@@ -264,14 +171,14 @@ public final class SegmentTerms {
     return anyInexact;
   }
 
-  /** Whether some word's lists have been put off, which a doc may never need. */
-  boolean hasListsToFind() {
-    for (UnionPostings word : present()) {
-      if (!word.isGauged()) {
-        return true;
+  /** False if some word's lists have been put off, which a doc may never need. */
+  boolean areGauged(boolean loosely) {
+    for (int word = 0; word < words.size(); word++) {
+      if (!(loosely ? loose(word) : exact(word)).isGauged()) {
+        return false;
       }
     }
-    return false;
+    return true;
   }
 
   int wordCount() {
@@ -282,35 +189,32 @@ public final class SegmentTerms {
     return words.get(word).letters();
   }
 
-  /** That of a listing with none of the words. */
-  int gradeOfNone() {
-    return words.size() * MISSING_WORD + allLetters;
+  /** That of a listing that has just the words at some places, in its headline. */
+  int gradeWith(int[] places) {
+    int letters = allLetters;
+    for (int word : places) {
+      letters -= letters(word);
+    }
+    return (words.size() - places.length) * MISSING_WORD + letters;
   }
 
-  /** Who has each of the words that the segment may have, rarest first. */
-  List<UnionPostings> present() {
-    return bySize().holders;
-  }
-
-  /** Their places in the query. */
+  /** The places of the words that the segment may have, rarest first. */
   int[] presentPlaces() {
-    return bySize().numbers;
+    presentPlaces = presentPlaces == null ? inOrderOfSize(this::loose) : presentPlaces;
+    return presentPlaces;
   }
 
-  private NearMatches levels() {
+  /** The same for those that it may have exactly. */
+  int[] exactPlaces() {
+    exactPlaces = exactPlaces == null ? inOrderOfSize(this::exact) : exactPlaces;
+    return exactPlaces;
+  }
+
+  private Levels levels() {
     if (levels == null) {
-      levels = new NearMatches(this, survey, batch, context);
+      levels = new Levels(this, survey, batch, context);
     }
     return levels;
-  }
-
-  boolean hasOnlyGuesses() {
-    for (QueryTerm word : words) {
-      if (!word.hasOnlyGuesses()) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Most guesses have no holder, and the words themselves need then not be looked up. */
@@ -342,18 +246,8 @@ public final class SegmentTerms {
     return true;
   }
 
-  private Present bySize() {
-    if (present == null) {
-      present = new Present(inOrderOfSize(this::loose), new ArrayList<>(words.size()));
-      for (int word : present.numbers) {
-        present.holders.add(loose(word));
-      }
-    }
-    return present;
-  }
-
   /** The places of the words that have any holders, rarest first. */
-  int[] inOrderOfSize(IntFunction<UnionPostings> holders) {
+  private int[] inOrderOfSize(IntFunction<UnionPostings> holders) {
     int[] numbers = new int[words.size()];
     int[] sizes = new int[words.size()];
     int count = 0;
@@ -372,15 +266,10 @@ public final class SegmentTerms {
     return count == numbers.length ? numbers : Arrays.copyOf(numbers, count);
   }
 
-  private DocFilter notAll(List<UnionPostings> all) {
-    DocFilter hasAll = (docs, count) -> DocFilter.keepAll(all, docs, count);
-    return (docs, count) -> batch.keepRejected(hasAll, docs, count);
-  }
-
   private int leastGradeWithAll() {
     int grade = TYPO;
-    for (UnionPostings word : present()) {
-      grade += word.mayHaveHeadline() ? 0 : OUTSIDE_HEADLINE;
+    for (int word : presentPlaces()) {
+      grade += loose(word).mayHaveHeadline() ? 0 : OUTSIDE_HEADLINE;
     }
     return grade;
   }

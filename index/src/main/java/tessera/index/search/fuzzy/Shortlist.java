@@ -3,6 +3,7 @@ package tessera.index.search.fuzzy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import tessera.index.search.plan.Sieve;
 import tessera.index.search.plan.UnionPostings;
 
 /**
@@ -14,28 +15,20 @@ final class Shortlist {
   /** Probing for the members of a list this thin costs less than a bitmap for it. */
   private static final int DOCS_PER_THIN_MEMBER = 4_096;
 
-  final List<UnionPostings> thin = new ArrayList<>();
+  private Shortlist() {}
 
-  /** One for each of some words, rarest first. */
-  final List<UnionPostings> thick = new ArrayList<>();
-
-  final int enough;
-
-  /** Whether a thick list counts only if the doc has the word in its headline. */
-  final boolean needsHeadline;
-
-  private final int segmentSize;
-
-  Shortlist(SegmentTerms terms, int worst) {
-    segmentSize = terms.live.segment().size();
+  static Sieve of(SegmentTerms terms, int worst) {
+    List<UnionPostings> thin = new ArrayList<>();
+    List<UnionPostings> thick = new ArrayList<>();
+    int segmentSize = terms.live.segment().size();
     int most = segmentSize / DOCS_PER_THIN_MEMBER;
     int[] letters = new int[terms.wordCount()];
     int exactlyThick = 0;
     for (int word : terms.presentPlaces()) {
       UnionPostings exact = terms.exact(word);
       UnionPostings inexact = terms.inexact(word);
-      boolean isExactThick = !addIfThin(exact, most);
-      boolean isInexactThick = !addIfThin(inexact, most);
+      boolean isExactThick = !addIfThin(exact, most, thin);
+      boolean isInexactThick = !addIfThin(inexact, most, thin);
       if (isExactThick || isInexactThick) {
         thick.add(!isInexactThick ? exact : isExactThick ? terms.loose(word) : inexact);
         letters[word] = terms.letters(word);
@@ -46,19 +39,15 @@ final class Shortlist {
     int inside = held - Grade.wordsOutside(worst);
     inside += fewestLettersMissing(terms, letters, held) > Grade.lettersMissing(worst) ? 1 : 0;
     // A doc without a typo beats one with, whatever their headlines have.
-    needsHeadline = 2 * inside > held && !(Grade.hasTypo(worst) && exactlyThick >= held);
-    enough = needsHeadline ? inside : held;
+    boolean needsHeadline = 2 * inside > held && !(Grade.hasTypo(worst) && exactlyThick >= held);
+    int enough = needsHeadline ? inside : held;
     if (enough > held || (!Grade.hasTypo(worst) && exactlyThick < held)) {
       thick.clear();
     }
+    return new Sieve(thick, enough, needsHeadline, thin, segmentSize);
   }
 
-  /** That of reading a thick list for so many docs, in members read. */
-  long costOf(int index, int docs) {
-    return thick.get(index).bitsCost() * docs / segmentSize;
-  }
-
-  private boolean addIfThin(UnionPostings holders, int most) {
+  private static boolean addIfThin(UnionPostings holders, int most, List<UnionPostings> thin) {
     holders.gauge();
     if (holders.size() <= most && !holders.isEmpty()) {
       thin.add(holders);
@@ -68,7 +57,7 @@ final class Shortlist {
 
   private static int fewestLettersMissing(SegmentTerms terms, int[] letters, int held) {
     Arrays.sort(letters);
-    int missing = Grade.lettersMissing(terms.gradeOfNone());
+    int missing = terms.allLetters;
     for (int i = letters.length - held; i < letters.length; i++) {
       missing -= letters[i];
     }

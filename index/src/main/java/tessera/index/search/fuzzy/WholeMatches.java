@@ -9,6 +9,7 @@ import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Requirement;
 import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.WordClause;
 import tessera.index.segment.IndexView;
 
 /**
@@ -40,7 +41,7 @@ public final class WholeMatches {
       while (!view.segments().get(index).segment().equals(part.plan.live().segment())) {
         index++;
       }
-      List<UnionPostings> holders = new ArrayList<>(words.size());
+      List<WordClause> holders = new ArrayList<>(words.size());
       List<DocFilter> tests = new ArrayList<>(words.size());
       for (WordForms word : words) {
         UnionPostings union = new UnionPostings(part.plan.live().segment().size(), batch);

@@ -50,7 +50,7 @@ final class AnyOf implements Clause {
   void andWords(int firstWord, long[] words, int count) {
     long[] members = batch.spareBits;
     Arrays.fill(members, 0, count, 0);
-    union().orWords(firstWord, count, members, null);
+    union().cover(firstWord, count, members, false);
     for (int i = 0; i < count; i++) {
       words[i] &= members[i];
     }

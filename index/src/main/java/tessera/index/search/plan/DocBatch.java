@@ -34,7 +34,6 @@ public final class DocBatch {
   private final Sweep sweep = new Sweep(this);
 
   private @Nullable UnionScratch aside;
-  private @Nullable DocMarks marks;
   private @Nullable TextTester text;
 
   public Sweep sweep() {
@@ -46,13 +45,6 @@ public final class DocBatch {
       aside = new UnionScratch();
     }
     return aside;
-  }
-
-  public DocMarks marks() {
-    if (marks == null) {
-      marks = new DocMarks(this);
-    }
-    return marks;
   }
 
   TextTester text() {

@@ -25,7 +25,7 @@ public record Plan(
     Clause lead,
     List<DocFilter> filters,
     List<Postings> words,
-    List<UnionPostings> unions,
+    List<WordClause> unions,
     List<Postings> holders,
     double likelyShare) {
 
@@ -164,6 +164,7 @@ public record Plan(
           case Clause.Listed(Postings list) when words.contains(list) ->
               new Clause.InHeadline(list);
           case Intersection some -> some.towardsHeadline(words);
+          case WordClause some when unions.contains(some) -> some.towardsHeadline();
           default -> lead;
         };
     List<DocFilter> tests = new ArrayList<>(filters.size() + words.size());

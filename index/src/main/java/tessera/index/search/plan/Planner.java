@@ -106,9 +106,9 @@ public final class Planner {
       DocBatch batch,
       SearchContext context) {
     Planner planner = new Planner(view, live, new KeywordLists(live), batch, context);
-    List<UnionPostings> unions = new ArrayList<>(1);
+    List<WordClause> unions = new ArrayList<>(1);
     List<Postings> lists = new ArrayList<>();
-    for (UnionPostings holders : requirement.words()) {
+    for (WordClause holders : requirement.words()) {
       Postings word = holders.asWord();
       if (word == null) {
         unions.add(holders);
@@ -147,7 +147,7 @@ public final class Planner {
 
   /** Goes on from the lists of the words and keywords that have just one. */
   private @Nullable Plan plan(
-      Query query, RequiredLists opened, List<UnionPostings> unions, List<DocFilter> ofWords) {
+      Query query, RequiredLists opened, List<WordClause> unions, List<DocFilter> ofWords) {
     List<Postings> lists = opened.lists();
     for (Condition condition : query.filter()) {
       if (!require(condition)) {
@@ -161,7 +161,7 @@ public final class Planner {
     }
     ListClauses required = ListClauses.of(view, opened, masks);
     required.clauses().forEach(this::addClause);
-    Clause lead = UnionPair.takeLead(clauses, segment.size(), batch);
+    Clause lead = clauses.removeFirst();
     if (lead.size() == 0) {
       return null;
     }
@@ -201,12 +201,12 @@ public final class Planner {
   }
 
   /** A guess at how many docs of the smallest list or union the others leave, lists aside. */
-  private double unionsShare(List<UnionPostings> unions, List<Postings> lists) {
+  private double unionsShare(List<WordClause> unions, List<Postings> lists) {
     double size = segment.size();
     double least = lists.isEmpty() ? size : lists.getFirst().size();
     double share = 1;
     for (int i = 0; i < unions.size(); i++) {
-      share *= Math.max(least, unions.get(i).size()) / size;
+      share *= unions.get(i).likelyShare() * Math.max(least, unions.get(i).size()) / size;
       least = Math.min(least, unions.get(i).size());
     }
     return share;

@@ -8,9 +8,8 @@ import java.util.List;
  * @param filters further tests
  * @param clauses further tests that may lead a plan
  */
-public record Requirement(
-    List<UnionPostings> words, List<DocFilter> filters, List<Clause> clauses) {
-  public Requirement(List<UnionPostings> words, List<DocFilter> filters) {
+public record Requirement(List<WordClause> words, List<DocFilter> filters, List<Clause> clauses) {
+  public Requirement(List<WordClause> words, List<DocFilter> filters) {
     this(words, filters, List.of());
   }
 }

@@ -158,7 +158,7 @@ sealed interface Shortcut permits ConditionCover, Shortcut.Lists, Shortcut.Value
           count += read;
         }
       }
-      return sortedDistinct(docs, count);
+      return Arrays.copyOf(docs, sortDistinct(docs, count));
     }
 
     private long count() {
@@ -169,7 +169,8 @@ sealed interface Shortcut permits ConditionCover, Shortcut.Lists, Shortcut.Value
       return count;
     }
 
-    private static int[] sortedDistinct(int[] docs, int count) {
+    /** Returns how many are left. */
+    static int sortDistinct(int[] docs, int count) {
       int highest = 0;
       for (int i = 0; i < count; i++) {
         highest |= docs[i];
@@ -180,7 +181,7 @@ sealed interface Shortcut permits ConditionCover, Shortcut.Lists, Shortcut.Value
         docs[kept] = docs[i];
         kept += kept > 0 && docs[kept - 1] == docs[i] ? 0 : 1;
       }
-      return Arrays.copyOf(docs, kept);
+      return kept;
     }
   }
 }

@@ -5,12 +5,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
-import tessera.index.io.PrefetchBatch;
 import tessera.index.postings.DensePostings;
+import tessera.index.postings.DocMarks;
 import tessera.index.postings.InlinePostings;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
@@ -20,83 +20,43 @@ import tessera.index.segment.LiveSegment;
  * The docs of one segment that are in any of some lists, such as those of a word, its synonyms, its
  * completions and its typos. One search uses it, and adds all the lists before it reads any.
  */
-public final class UnionPostings implements Clause {
-  /** Reading a member past the {@link DocBloomFilter} costs about this much less than a probe. */
-  private static final long READS_PER_PROBE = 5;
-
+public final class UnionPostings implements WordClause {
   /** With more lists than this, their misses overlap without the help of other segments. */
   private static final int MAX_LOADED = 4;
 
-  private static final long MEMBERS_PER_VISIT = 4;
-
-  /** Members that a second union is to test, which will leave few of them. */
-  private static final long CANDIDATES_PER_VISIT = 24;
-
-  private static final int MAX_LINES_AHEAD = 32;
-
   private static final int FEW_CANDIDATES = 32;
 
-  /** Finding a member's place in a batch costs about as much as so many probes. */
-  private static final int PROBES_PER_MARK = 2;
+  /** Passing over so many docs of a bitmap costs about as much as reading a member. */
+  private static final int DOCS_PER_READ = 160;
+
+  /** A pool is read whole so many times before it is worth sorting. */
+  private static final int MAX_PASSES_OF_POOL = 12;
+
+  /** The most docs that {@link #collect} holds at once. */
+  private static final int MAX_COLLECTED = 8 * DocBatch.CAPACITY;
+
+  private static final int MEMBER = 2 * Postings.IN_HEADLINE;
 
   private static final IntsRef NO_POOL = new IntsRef();
 
-  /**
-   * The docs that are in a list, in all of some others, and pass the tests of some unions.
-   *
-   * @param needsHeadline whether they must have those words in a headline field
-   */
-  private record Source(
-      Postings list, List<Postings> others, boolean needsHeadline, List<Nested> unions) {
-    boolean isList() {
-      return others.isEmpty() && !needsHeadline && unions.isEmpty();
-    }
-
-    int keep(int[] docs, int count, boolean inHeadline) {
-      int kept =
-          inHeadline || needsHeadline ? list.keepHeadline(docs, count) : list.keep(docs, count);
-      return keepOthers(docs, kept, inHeadline);
-    }
-
-    /** As {@link Postings#decode}, for the candidates that the list gives. */
-    int decode(int from, int to, int[] docs, int limit) {
-      return needsHeadline
-          ? list.decodeHeadline(from, to, docs, limit)
-          : list.decode(from, to, docs, limit);
-    }
-
-    /** Takes such candidates. */
-    int keepOthers(int[] docs, int count, boolean inHeadline) {
-      int kept = count;
-      for (int i = 0; i < others.size(); i++) {
-        Postings other = others.get(i);
-        kept =
-            inHeadline || needsHeadline ? other.keepHeadline(docs, kept) : other.keep(docs, kept);
-      }
-      for (int i = 0; i < unions.size() && kept > 0; i++) {
-        Nested nested = unions.get(i);
-        kept = nested.union.keepWithoutScratch(docs, kept, inHeadline || nested.needsHeadline);
-      }
-      return kept;
-    }
-  }
-
-  private record Nested(UnionPostings union, boolean needsHeadline) {}
-
   private final int segmentSize;
   private final UnionScratch scratch;
-  private final List<Source> sources = new ArrayList<>(2);
+  private final List<Postings> lists = new ArrayList<>(2);
+  private List<Conjunction> conjunctions = List.of();
 
   /** The {@linkplain PostingList postings} of many short lists, in no order. */
   private IntsRef pool = NO_POOL;
 
-  /** The same in order, once that has been needed. */
-  private int @Nullable [] sortedPool;
+  private int passesOfPool;
 
   private @Nullable Consumer<UnionPostings> pending;
   private long pendingSize;
   private long listed;
+  private long readCost;
   private boolean hasHeadline;
+
+  /** Made for the first read. */
+  private @Nullable Sieve sieve;
 
   public UnionPostings(int segmentSize, DocBatch batch) {
     this(segmentSize, batch.aside());
@@ -108,7 +68,10 @@ public final class UnionPostings implements Clause {
   }
 
   public void add(Postings list) {
-    add(new Source(list, List.of(), false, List.of()));
+    lists.add(list);
+    listed += list.size();
+    readCost += list.isDense() ? costOfBitmap(segmentSize) : list.size();
+    hasHeadline |= list.hasHeadline();
   }
 
   /**
@@ -116,33 +79,31 @@ public final class UnionPostings implements Clause {
    *
    * @param inHeadline whether they must have each word in a headline field
    */
-  public void addIntersection(List<Postings> lists, boolean inHeadline) {
+  public void addIntersection(List<Postings> all, boolean inHeadline) {
 
-    add(new Source(lists.getFirst(), lists.subList(1, lists.size()), inHeadline, List.of()));
+    if (all.size() == 1 && !inHeadline) {
+      add(all.getFirst());
+      return;
+    }
+    List<UnionPostings> parts = new ArrayList<>(all.size());
+    for (Postings list : all) {
+      parts.add(new UnionPostings(segmentSize, scratch));
+      parts.getLast().add(list);
+    }
+    add(new Conjunction(parts, inHeadline));
   }
 
-  /** The same for unions, of which at least one has no pool and puts off no lists. */
+  /** The same for unions, of which at least one puts off no lists. It takes over their list. */
   public void addIntersectionOfUnions(List<UnionPostings> unions, boolean inHeadline) {
     unions.sort(
-        Comparator.comparing(
-                (UnionPostings union) -> union.pending != null || union.pool.length > 0)
-            .thenComparingInt(UnionPostings::size));
-    List<Nested> rest = unions.stream().skip(1).map(one -> new Nested(one, inHeadline)).toList();
-    for (Source lead : unions.getFirst().sources) {
-      List<Nested> all = Stream.concat(lead.unions.stream(), rest.stream()).toList();
-      add(new Source(lead.list, lead.others, lead.needsHeadline || inHeadline, all));
-    }
+        Comparator.comparingLong(union -> union.isGauged() ? union.size() : Long.MAX_VALUE));
+    add(new Conjunction(unions, inHeadline));
   }
 
-  /** Adds those members of a union of plain lists that have the word in a headline field. */
+  /** Adds those members of another that have the word in a headline field. */
   public void addHeadlinesOf(UnionPostings other) {
     other.gauge();
-    other.sources.forEach(source -> add(new Source(source.list, List.of(), true, List.of())));
-    int[] postings =
-        Arrays.stream(other.pool.ints, 0, other.pool.length)
-            .filter(posting -> PostingList.headlineBitOf(posting) == 1)
-            .toArray();
-    addPool(new IntsRef(postings, 0, postings.length));
+    add(new Conjunction(List.of(other), true));
   }
 
   /** Adds postings in any order, which it does not change. */
@@ -155,6 +116,7 @@ public final class UnionPostings implements Clause {
       pool = new IntsRef(both, 0, both.length);
     }
     listed += postings.length;
+    readCost += postings.length;
     hasHeadline |= postings.length > 0;
   }
 
@@ -187,20 +149,19 @@ public final class UnionPostings implements Clause {
     }
   }
 
-  /**
-   * Its one list, if that is all there is to this and a plan can take it for a word's. A plan
-   * counts on a list's size to say whether it is a bitmap, which a merged one's may not.
-   */
-  @Nullable Postings asWord() {
+  /** A plan counts on a list's size to say whether it is a bitmap, which a merged one's may not. */
+  @Override
+  public @Nullable Postings asWord() {
     if (!isOneList()) {
       return null;
     }
-    Postings list = sources.getFirst().list();
+    Postings list = lists.getFirst();
     boolean denseAsWord =
         list.size() > InlinePostings.MAX_SIZE && DensePostings.suits(list.size(), segmentSize);
     return list.isDense() == denseAsWord ? list : null;
   }
 
+  @Override
   public boolean isGauged() {
     return pending == null;
   }
@@ -209,7 +170,7 @@ public final class UnionPostings implements Clause {
     return size() == 0;
   }
 
-  /** False if no member has the word in a headline field. */
+  @Override
   public boolean mayHaveHeadline() {
     return hasHeadline || pending != null;
   }
@@ -225,7 +186,7 @@ public final class UnionPostings implements Clause {
     return keep(docs, count, false);
   }
 
-  /** Keeps the members that have the word in a headline field. */
+  @Override
   public int keepHeadline(int[] docs, int count) {
     return keep(docs, count, true);
   }
@@ -233,8 +194,8 @@ public final class UnionPostings implements Clause {
   @Override
   public int loadStart(int from, int link) {
     int sum = 0;
-    for (int i = 0; i < Math.min(sources.size(), MAX_LOADED); i++) {
-      sum += sources.get(i).list().loadFrom(from, link);
+    for (int i = 0; i < Math.min(lists.size(), MAX_LOADED); i++) {
+      sum += lists.get(i).loadFrom(from, link);
     }
     return sum;
   }
@@ -243,8 +204,8 @@ public final class UnionPostings implements Clause {
   @Override
   public int load(int[] docs, int count, int link) {
     int sum = 0;
-    for (int i = 0; i < Math.min(sources.size(), MAX_LOADED); i++) {
-      sum += sources.get(i).list().load(docs, count, link, false);
+    for (int i = 0; i < Math.min(lists.size(), MAX_LOADED); i++) {
+      sum += lists.get(i).load(docs, count, link, false);
     }
     return sum;
   }
@@ -252,141 +213,40 @@ public final class UnionPostings implements Clause {
   @Override
   public int read(int from, int to, int want, DocBatch batch) {
     gauge();
-    return isOneList()
-        ? new Listed(sources.getFirst().list()).read(from, to, want, batch)
-        : read(from, to, want, DocFilter.ALL, batch);
-  }
-
-  /**
-   * As {@link Clause#read}, for the members that pass a filter. It reads every list up to one
-   * horizon, which is drawn in whenever more turn up than fit.
-   *
-   * @param want how many members to try; it and the filter's batches may be as large as {@link
-   *     UnionScratch#CAPACITY}
-   */
-  int read(int from, int to, int want, DocFilter filter, DocBatch batch) {
-    gauge();
-    if (isEmpty()) {
-      batch.count = 0;
-      return to;
+    if (sieve == null) {
+      sieve = new Sieve(List.of(this), 1, false, List.of(), segmentSize);
     }
-    // Visiting a list has a cost of its own, so ask for a few members of each.
-    long least =
-        filter instanceof UnionPostings second
-            ? CANDIDATES_PER_VISIT * (sources.size() + second.sources.size())
-            : MEMBERS_PER_VISIT * sources.size();
-    long expected = Math.max(want * 7L / 8, Math.min(least, DocBatch.CAPACITY / 2));
-    int end =
-        (int) Math.min(to, from + Math.clamp(expected * segmentSize / size(), 1, DocWindow.SPAN));
-    prefetch(from, end, segmentSize);
-    DocWindow window = scratch.takeWindow();
-    window.start(from, end, filter);
-    window.addPostings(pool);
-    int horizon = end;
-    int[] docs = window.members;
-    for (Source source : sources) {
-      int count = source.decode(from, horizon, docs, docs.length);
-      horizon = count == docs.length ? docs[count - 1] + 1 : horizon;
-      window.addMembers(source.keepOthers(docs, count, false));
-    }
-    int next = window.drain(horizon, batch);
-    scratch.giveBack(window);
+    int next = sieve.read(from, to, want, batch);
+    batch.count = conjunctions.isEmpty() ? batch.count : keep(batch.docs, batch.count);
     return next;
   }
 
-  /** As {@link Postings#orWords}. */
-  public void orWords(
-      int firstWord, int count, long @Nullable [] words, long @Nullable [] inHeadline) {
-    gauge();
-    int first = firstWord << 6;
-    int end = (int) Math.min(segmentSize, (long) (firstWord + count) << 6);
-    if (pool.length > 0) {
-      boolean isAll = end - first == segmentSize;
-      int[] postings = isAll ? pool.ints : sortedPool();
-      int from =
-          isAll ? 0 : DocBatch.lowerBound(postings, 0, pool.length, PostingList.posting(first, 0));
-      for (int i = from; i < pool.length && PostingList.docOf(postings[i]) < end; i++) {
-        PostingList.setBits(postings[i], firstWord, count, words, inHeadline);
-      }
+  /**
+   * As {@link #loadStart}, for both ends of a range in each list and in the lead of each
+   * intersection. A visit to a list starts with those misses, each of which would wait for another.
+   */
+  public int loadEnds(int first, int last, int link) {
+    int sum = 0;
+    for (int i = 0; i < lists.size(); i++) {
+      sum += lists.get(i).loadFrom(first, link) + lists.get(i).loadFrom(last, link);
     }
-    for (int i = 0; i < sources.size(); i++) {
-      Source source = sources.get(i);
-      if (source.isList()) {
-        source.list().orWords(firstWord, count, words, inHeadline);
-      } else {
-        orIntersection(source, first, end, words, inHeadline);
-      }
+    for (int i = 0; i < conjunctions.size(); i++) {
+      sum += conjunctions.get(i).lead().loadEnds(first, last, link);
     }
+    return sum;
   }
 
-  /** As {@link #orWords} into cleared words, of all members or of those in a headline. */
-  public void setWords(int firstWord, int count, long[] words, boolean inHeadline) {
-    Arrays.fill(words, 0, count, 0);
-    orWords(firstWord, count, inHeadline ? null : words, inHeadline ? words : null);
-  }
-
-  /** Clears the bits that {@link #setWords} would not set. It overwrites the spare words. */
-  public void andWords(int firstWord, int count, long[] words, boolean inHeadline, long[] spare) {
-    gauge();
-    if (!isOneList() || !sources.getFirst().list().isDense()) {
-      setWords(firstWord, count, spare, inHeadline);
-      for (int i = 0; i < count; i++) {
-        words[i] &= spare[i];
-      }
-    } else if (inHeadline) {
-      sources.getFirst().list().andHeadlineWords(firstWord, words, count);
-    } else {
-      sources.getFirst().list().andWords(firstWord, words, count);
-    }
-  }
-
-  /** As {@link Postings#mark}, for a batch that is not empty. */
+  /** As {@link Postings#mark}. */
   public void mark(DocMarks marks, int mark) {
-    gauge();
-    int[] docs = marks.batch.docs;
-    int count = marks.batch.count;
-    int end = docs[count - 1] + 1;
-    if (pool.length > 0) {
-      marks.addPostings(pool, mark);
-    }
-    long longestRead = (long) count * segmentSize / (end - docs[0]) / PROBES_PER_MARK;
-    for (int i = 0; i < sources.size(); i++) {
-      Source source = sources.get(i);
-      if (source.list().size() < longestRead && !source.list().isDense()) {
-        for (int from = docs[0]; from < end; ) {
-          int read = source.decode(from, end, scratch.docs, scratch.docs.length);
-          from = read < scratch.docs.length ? end : scratch.docs[read - 1] + 1;
-          markAmongScratch(source, marks.keepLikely(scratch.docs, read), marks, mark);
-        }
-      } else if (source.isList()) {
-        source.list().mark(docs, count, marks.bits, mark);
-      } else {
-        System.arraycopy(docs, 0, scratch.docs, 0, count);
-        markAmongScratch(source, count, marks, mark);
-      }
-    }
-  }
-
-  private void markAmongScratch(Source source, int count, DocMarks marks, int mark) {
-    int members = count == 0 ? 0 : source.keep(scratch.docs, count, false);
-    if (members > 0) {
-      marks.add(scratch.docs, members, mark);
-      marks.add(scratch.docs, source.keep(scratch.docs, members, true), Postings.IN_HEADLINE);
-    }
+    mark(marks, mark, scratch.frame);
   }
 
   /** False only if it has none. It tries intersections only if they have few candidates. */
   public boolean mayHaveMember(DocBatch batch) {
-    if (pending != null || pool.length > 0 || listed > FEW_CANDIDATES) {
-      return true;
+    if (pending != null || conjunctions.isEmpty() || listed > FEW_CANDIDATES) {
+      return !isEmpty();
     }
-    for (Source source : sources) {
-      int count = source.decode(0, segmentSize, batch.docs, DocBatch.CAPACITY);
-      if (source.keepOthers(batch.docs, count, false) > 0) {
-        return true;
-      }
-    }
-    return false;
+    return read(0, segmentSize, DocBatch.CAPACITY, batch) < segmentSize || batch.count > 0;
   }
 
   /**
@@ -410,189 +270,180 @@ public final class UnionPostings implements Clause {
     return count;
   }
 
-  /** About what {@link #orWords} of the whole segment takes, in members read. */
-  public long bitsCost() {
-    long cost = pool.length + pendingSize;
-    for (Source source : sources) {
-      cost += source.list().isDense() ? segmentSize / (2 * Long.SIZE) : source.list().size();
-    }
-    return cost;
+  boolean isOneList() {
+    return pending == null && lists.size() == 1 && conjunctions.isEmpty() && pool.length == 0;
   }
 
-  private void add(Source source) {
-    sources.add(source);
-    listed += source.list().size();
-    hasHeadline |= source.list().hasHeadline();
+  /** Takes one that {@link #isOneList}. */
+  Clause asClause(boolean inHeadline) {
+    return inHeadline ? new InHeadline(lists.getFirst()) : new Listed(lists.getFirst());
+  }
+
+  /** About what a {@link #cover} of the whole segment takes, in members read. */
+  long readCost() {
+    return readCost + pendingSize;
+  }
+
+  /** The same for one bitmap. */
+  static long costOfBitmap(int segmentSize) {
+    return segmentSize / DOCS_PER_READ;
+  }
+
+  /**
+   * As {@link Postings#orWords}, for all members or those in a headline. If it has intersections,
+   * it may set the bits of other docs too.
+   */
+  void cover(int firstWord, int count, long[] words, boolean inHeadline) {
+    cover(firstWord, count, words, inHeadline, scratch.frame);
+  }
+
+  void cover(int firstWord, int count, long[] words, boolean inHeadline, UnionScratch.Frame frame) {
+    gauge();
+    long[] ofAll = inHeadline ? null : words;
+    long[] ofHeadline = inHeadline ? words : null;
+    if (pool.length > 0) {
+      int first = startOfPool(firstWord << 6);
+      for (int i = first, end = endOfPool(first, (firstWord + count) << 6); i < end; i++) {
+        PostingList.setBits(pool.ints[i], firstWord, count, ofAll, ofHeadline);
+      }
+    }
+    for (int i = 0; i < lists.size(); i++) {
+      lists.get(i).orWords(firstWord, count, ofAll, ofHeadline);
+    }
+    for (int i = 0; i < conjunctions.size(); i++) {
+      conjunctions.get(i).cover(firstWord, count, words, inHeadline, frame);
+    }
+  }
+
+  /**
+   * Appends about what {@link #cover} would set of a range, in no order and with repeats. Returns
+   * false, with only some appended, if they are too many.
+   */
+  boolean collect(int from, int to, boolean inHeadline, IntsRefBuilder into) {
+    gauge();
+    int[] docs = scratch.decoded;
+    for (int i = 0; i < lists.size(); i++) {
+      Postings list = lists.get(i);
+      for (int next = from; next < to; ) {
+        int count =
+            inHeadline
+                ? list.decodeHeadline(next, to, docs, docs.length)
+                : list.decode(next, to, docs, docs.length);
+        if (into.length() + count > MAX_COLLECTED) {
+          return false;
+        }
+        into.grow(into.length() + count);
+        System.arraycopy(docs, 0, into.ints(), into.length(), count);
+        into.setLength(into.length() + count);
+        next = count < docs.length ? to : docs[count - 1] + 1;
+      }
+    }
+    for (int i = 0; i < conjunctions.size(); i++) {
+      Conjunction some = conjunctions.get(i);
+      if (!some.lead().collect(from, to, inHeadline || some.needsHeadline(), into)) {
+        return false;
+      }
+    }
+    return pool.length == 0 || collectPool(from, to, inHeadline, into);
+  }
+
+  void mark(DocMarks marks, int mark, UnionScratch.Frame frame) {
+    gauge();
+    if (pool.length > 0) {
+      int first = startOfPool(marks.doc(0));
+      marks.add(pool.ints, first, endOfPool(first, marks.doc(marks.count() - 1) + 1), mark);
+    }
+    for (int i = 0; i < lists.size(); i++) {
+      marks.add(lists.get(i), segmentSize, mark);
+    }
+    for (int i = 0; i < conjunctions.size(); i++) {
+      conjunctions.get(i).mark(marks, mark, frame);
+    }
+  }
+
+  private void add(Conjunction some) {
+    boolean mayBeInHeadline = true;
+    for (UnionPostings part : some.parts()) {
+      if (part.isEmpty() || (some.needsHeadline() && !part.mayHaveHeadline())) {
+        return;
+      }
+      mayBeInHeadline &= part.mayHaveHeadline();
+    }
+    conjunctions = conjunctions.isEmpty() ? new ArrayList<>(2) : conjunctions;
+    conjunctions.add(some);
+    listed += some.lead().size();
+    readCost += some.lead().readCost();
+    hasHeadline |= mayBeInHeadline;
   }
 
   private void addTo(UnionPostings other) {
     gauge();
-    sources.forEach(other::add);
+    lists.forEach(other::add);
+    conjunctions.forEach(other::add);
     other.addPool(pool);
   }
 
-  public boolean isOneList() {
-    return pending == null && isOneSource() && sources.getFirst().isList();
-  }
-
-  private boolean isOneSource() {
-    return sources.size() == 1 && pool.length == 0;
-  }
-
-  /** The first read of each list up to a size takes two cache misses, and these can overlap. */
-  private void prefetch(int from, int to, long longest) {
-    int sum = 0;
-    for (int i = 0; i < sources.size(); i++) {
-      Postings list = sources.get(i).list();
-      sum += list.size() > longest ? 0 : list.loadFrom(from, 0) + list.loadFrom(to - 1, 0);
-    }
-    for (int i = 0; i < sources.size(); i++) {
-      Postings list = sources.get(i).list();
-      sum += list.size() > longest ? 0 : list.loadRange(from, to, MAX_LINES_AHEAD);
-    }
-    PrefetchBatch.keep(sum);
-  }
-
-  /** The same for a few probes of the lists past a size. */
-  private void prefetchProbes(int[] docs, int count, long shorter) {
-    int sum = 0;
-    for (int link = 0; link < 2; link++) {
-      for (int i = 0; i < sources.size(); i++) {
-        Postings list = sources.get(i).list();
-        sum += list.size() > shorter ? list.load(docs, count, link, false) : 0;
-      }
-    }
-    PrefetchBatch.keep(sum);
-  }
-
-  /** Collects each list's members among the docs, by probing it or by reading it through. */
   private int keep(int[] docs, int count, boolean inHeadline) {
     if (count == 0) {
       return 0;
     }
     gauge();
-    if (isOneSource()) {
-      return sources.getFirst().keep(docs, count, inHeadline);
+    if (isOneList()) {
+      Postings list = lists.getFirst();
+      return inHeadline ? list.keepHeadline(docs, count) : list.keep(docs, count);
     }
-    if (isEmpty()) {
-      return 0;
-    }
-    int first = docs[0];
-    int last = docs[0];
-    for (int i = 1; i < count; i++) {
-      first = Math.min(first, docs[i]);
-      last = Math.max(last, docs[i]);
-    }
-    long longestRead = READS_PER_PROBE * count * segmentSize / (last + 1 - first);
-    if (count <= FEW_CANDIDATES) {
-      prefetchProbes(docs, count, longestRead);
-    }
-    prefetch(first, last + 1, count <= FEW_CANDIDATES ? longestRead : segmentSize);
-    scratch.candidates.reset(docs, count);
-    scratch.found.clear();
-    findInPool(inHeadline);
-    for (Source source : sources) {
-      if (inHeadline && !source.list().hasHeadline()) {
-        continue;
-      }
-      if (source.list().size() > longestRead || source.list().isDense()) {
-        System.arraycopy(docs, 0, scratch.docs, 0, count);
-        scratch.found.add(scratch.docs, source.keep(scratch.docs, count, inHeadline));
-      } else {
-        findByReading(source, first, last + 1, inHeadline);
-      }
-    }
-    return scratch.found.keep(docs, count);
+    int shift = Integer.numberOfTrailingZeros(inHeadline ? Postings.IN_HEADLINE : MEMBER);
+    return isEmpty() ? 0 : scratch.keepInOrder(docs, count, (some, all) -> keep(some, all, shift));
   }
 
-  /** As {@link #keep}, for a union within another, which is using the scratch. */
-  private int keepWithoutScratch(int[] docs, int count, boolean inHeadline) {
-    gauge();
-    int[] members = new int[count];
-    boolean[] isMember = new boolean[count];
-    for (int i = 0; pool.length > 0 && i < count; i++) {
-      isMember[i] = isPooled(docs[i], 1) || (!inHeadline && isPooled(docs[i], 0));
-    }
-    for (Source source : sources) {
-      System.arraycopy(docs, 0, members, 0, count);
-      int found = source.keep(members, count, inHeadline);
-      for (int i = 0, next = 0; next < found; i++) {
-        if (docs[i] == members[next]) {
-          isMember[i] = true;
-          next++;
-        }
-      }
-    }
+  private int keep(int[] ascending, int count, int shiftOfMark) {
+    scratch.marks.start(ascending, count);
+    mark(scratch.marks, MEMBER);
+    int[] marks = scratch.marks.marks;
     int kept = 0;
     for (int i = 0; i < count; i++) {
-      docs[kept] = docs[i];
-      kept += isMember[i] ? 1 : 0;
+      ascending[kept] = ascending[i];
+      kept += (marks[i] >>> shiftOfMark) & 1;
     }
     return kept;
   }
 
-  private boolean isPooled(int doc, int headlineBit) {
-    return Arrays.binarySearch(sortedPool(), PostingList.posting(doc, headlineBit)) >= 0;
+  private boolean collectPool(int from, int to, boolean inHeadline, IntsRefBuilder into) {
+    int first = startOfPool(from);
+    int end = endOfPool(first, to);
+    if (into.length() + end - first > MAX_COLLECTED) {
+      return false;
+    }
+    into.grow(into.length() + end - first + 1);
+    int[] docs = into.ints();
+    int next = into.length();
+    int anywhere = inHeadline ? 0 : 1;
+    for (int i = first; i < end; i++) {
+      int doc = PostingList.docOf(pool.ints[i]);
+      docs[next] = doc;
+      next += (~((doc - from) | (to - 1 - doc)) >>> (Integer.SIZE - 1)) & (pool.ints[i] | anywhere);
+    }
+    into.setLength(next);
+    return true;
   }
 
-  private int[] sortedPool() {
-    if (sortedPool == null) {
-      sortedPool = Arrays.copyOf(pool.ints, pool.length);
-      Arrays.sort(sortedPool);
+  /** No posting before this index is of a doc or a later one. It may sort the pool. */
+  private int startOfPool(int doc) {
+    if (passesOfPool <= MAX_PASSES_OF_POOL && ++passesOfPool > MAX_PASSES_OF_POOL) {
+      pool = new IntsRef(Arrays.copyOf(pool.ints, pool.length), 0, pool.length);
+      Arrays.sort(pool.ints);
     }
-    return sortedPool;
+    return passesOfPool > MAX_PASSES_OF_POOL ? indexInPool(0, doc) : 0;
   }
 
-  private void findInPool(boolean inHeadline) {
-    int[] likely = scratch.docs;
-    for (int from = 0; from < pool.length; from += likely.length) {
-      int count = 0;
-      for (int i = from; i < Math.min(pool.length, from + likely.length); i++) {
-        int doc = PostingList.docOf(pool.ints[i]);
-        if (scratch.candidates.mayHave(doc)
-            && (!inHeadline || PostingList.headlineBitOf(pool.ints[i]) != 0)) {
-          likely[count++] = doc;
-        }
-      }
-      scratch.found.add(likely, count);
-    }
+  /** No posting from this index on is of a doc before that one. */
+  private int endOfPool(int start, int doc) {
+    return passesOfPool > MAX_PASSES_OF_POOL && doc < segmentSize
+        ? indexInPool(start, doc)
+        : pool.length;
   }
 
-  private void findByReading(Source source, int first, int end, boolean inHeadline) {
-    int[] members = scratch.docs;
-    for (int from = first; from < end; ) {
-      int count = source.decode(from, end, members, members.length);
-      from = count < members.length ? end : members[count - 1] + 1;
-      count = scratch.candidates.keepLikely(members, count);
-      if (count > 0) {
-        scratch.found.add(
-            members,
-            inHeadline
-                ? source.keep(members, count, true)
-                : source.keepOthers(members, count, false));
-      }
-    }
-  }
-
-  private void orIntersection(
-      Source source, int first, int end, long @Nullable [] words, long @Nullable [] inHeadline) {
-    int[] members = scratch.docs;
-    for (int from = first; from < end; ) {
-      int count = source.decode(from, end, members, members.length);
-      from = count < members.length ? end : members[count - 1] + 1;
-      if (words != null) {
-        count = source.keepOthers(members, count, false);
-        setBits(members, count, first, words);
-      }
-      if (inHeadline != null) {
-        setBits(members, source.keep(members, count, true), first, inHeadline);
-      }
-    }
-  }
-
-  private static void setBits(int[] docs, int count, int first, long[] words) {
-    for (int i = 0; i < count; i++) {
-      words[(docs[i] - first) >>> 6] |= 1L << docs[i];
-    }
+  private int indexInPool(int least, int doc) {
+    return DocBatch.lowerBound(pool.ints, least, pool.length, PostingList.posting(doc, 0));
   }
 }

@@ -2,42 +2,73 @@ package tessera.index.search.plan;
 
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.postings.DocMarks;
 import tessera.index.postings.Postings;
 
 /** Room for the work of lenient searches, beside the {@link DocBatch} that they are working on. */
 public final class UnionScratch {
-  /** The most docs that a union can test at once. */
-  static final int CAPACITY = 4 * DocBatch.CAPACITY;
+  /** Room for a {@link Conjunction}, which may lie within another. */
+  static final class Frame {
+    final int[] docs = new int[DocBatch.CAPACITY];
 
-  /** The longs in each of {@link #bitmaps}. */
-  public static final int BITMAP_LONGS = 1 << 10;
+    /** Twice each doc's index in the outer marks, and one more while it is in the headline. */
+    final int[] places = new int[DocBatch.CAPACITY];
 
-  private static final int MAX_KEPT_BITMAPS = 36;
+    final DocMarks marks = new DocMarks(DocBatch.CAPACITY);
+    final long[] first = new long[Sieve.MAX_WORDS];
+    final long[] second = new long[Sieve.MAX_WORDS];
+    private @Nullable Frame inner;
 
-  // For one step of a UnionPostings, which runs no filter and finds no list while it uses them.
-  final int[] docs = new int[CAPACITY];
-  final DocBloomFilter candidates = new DocBloomFilter();
-  final DocSet found = new DocSet();
+    Frame inner() {
+      if (inner == null) {
+        inner = new Frame();
+      }
+      return inner;
+    }
+  }
 
-  private @Nullable DocWindow window;
+  // For one step of a Sieve.
+  final long[][] planes = new long[Sieve.MAX_PLANES][Sieve.MAX_WORDS];
+  final long[] top = new long[Sieve.MAX_WORDS];
+  final IntsRefBuilder members = new IntsRefBuilder();
+  final IntsRefBuilder passing = new IntsRefBuilder();
+  final int[] decoded = new int[DocBatch.CAPACITY];
+
+  // For one test of some docs, which runs no other filter.
+  public final DocMarks marks = new DocMarks(DocBatch.CAPACITY);
+  public final int[] grades = new int[DocBatch.CAPACITY];
+  final Frame frame = new Frame();
+  private final int[] sorted = new int[DocBatch.CAPACITY];
 
   /** A number for each doc of a batch. */
   public final int[] scores = new int[DocBatch.CAPACITY];
 
   private final int[] passed = new int[DocBatch.CAPACITY + 1];
-  private final int[] appended = new int[CAPACITY];
+  private final int[] appended = new int[4 * DocBatch.CAPACITY];
   private final IntsRefBuilder pool = new IntsRefBuilder();
-  private long[][] bitmaps = {};
   private int draws;
 
-  /** Adds to the score of each doc that passes. */
-  public void score(DocFilter filter, int[] batch, int count, int points) {
-    var _ = passing(filter, batch, count);
-    for (int i = 0, next = 0; i < count; i++) {
-      int passes = batch[i] == passed[next] ? 1 : 0;
-      scores[i] += passes * points;
-      next += passes;
+  /** As {@link DocFilter#keep}, for a test that takes a batch of ascending docs. */
+  public int keepInOrder(int[] docs, int count, DocFilter test) {
+    int falls = DocBatch.CAPACITY - count;
+    for (int i = 1; i < count; i++) {
+      falls |= docs[i] - docs[i - 1] - 1;
     }
+    if (falls >= 0) {
+      return count == 0 ? 0 : test.keep(docs, count);
+    }
+    int kept = 0;
+    for (int from = 0; from < count; from += sorted.length) {
+      int length = Math.min(sorted.length, count - from);
+      System.arraycopy(docs, from, sorted, 0, length);
+      int members = test.keep(sorted, Shortcut.Values.sortDistinct(sorted, length));
+      for (int i = from; i < from + length && members > 0; i++) {
+        int at = DocBatch.lowerBound(sorted, 0, members, docs[i]);
+        docs[kept] = docs[i];
+        kept += at < members && sorted[at] == docs[i] ? 1 : 0;
+      }
+    }
+    return kept;
   }
 
   /** The docs that pass, and then -1, until the next call. */
@@ -61,29 +92,8 @@ public final class UnionScratch {
     to.setLength(to.length() + count);
   }
 
-  /** At least so many bitmaps, with whatever their last user left in them. */
-  public long[][] bitmaps(int count) {
-    if (bitmaps.length >= count) {
-      return bitmaps;
-    }
-    long[][] more = new long[count][BITMAP_LONGS];
-    bitmaps = count <= MAX_KEPT_BITMAPS ? more : bitmaps;
-    return more;
-  }
-
   /** The next of a sequence that is spread evenly from 0 to 1, and repeats in a simulation. */
   public double draw() {
     return Integer.toUnsignedLong(++draws * 0x9E3779B9) * 0x1p-32;
-  }
-
-  /** Takes the window. A read within this one, or after one that has failed, gets a new one. */
-  DocWindow takeWindow() {
-    DocWindow taken = window == null ? new DocWindow() : window;
-    window = null;
-    return taken;
-  }
-
-  void giveBack(DocWindow empty) {
-    window = empty;
   }
 }

@@ -25,6 +25,7 @@ import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.Sieve;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.result.IndexSearch;
 import tessera.index.search.result.SearchBuffers;
@@ -145,9 +146,9 @@ class NearMatchesTest {
 
     for (int i = 0; i < met.length; i += 1 + i / 16) {
       BitSet listed = new BitSet();
-      Shortlist test = new Shortlist(terms, met[i]);
+      Sieve sieve = Shortlist.of(terms, met[i]);
       for (int next = 0; next < SIZE; ) {
-        next = new WordBitmaps(terms.wordCount(), batch).shortlist(test, next, SIZE);
+        next = sieve.read(next, SIZE, DocBatch.CAPACITY, batch);
         Arrays.stream(batch.docs, 0, batch.count).forEach(listed::set);
       }
       int worst = met[i];
