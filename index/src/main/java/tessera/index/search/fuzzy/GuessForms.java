@@ -2,7 +2,6 @@ package tessera.index.search.fuzzy;
 
 import java.util.List;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.segment.IndexView;
 import tessera.index.text.HalfTypedGuess;
 import tessera.index.text.PartSynonym;
 import tessera.index.text.QueryWord;
@@ -11,7 +10,7 @@ import tessera.index.text.WordGuesses;
 import tessera.index.text.WordSplit;
 
 /** Gives {@link WordForms} the guesses that are more than a phrase. */
-record GuessForms(IndexView view, DocBatch batch) {
+record GuessForms(SoughtTerms terms, DocBatch batch) {
   void addHalfTyped(HalfTypedGuess guess, WordForms forms) {
     switch (guess) {
       case HalfTypedGuess.Joined joined -> {
@@ -20,7 +19,7 @@ record GuessForms(IndexView view, DocBatch batch) {
         if (joined.hasDigit()) {
           place.addStart(joined.start());
         } else {
-          place.add(new DigitlessCompletions(view, List.of(joined.start()), batch.aside()));
+          place.add(new DigitlessCompletions(terms.view, List.of(joined.start()), batch.aside()));
         }
       }
       case HalfTypedGuess.Split(int _, WordSplit parts) ->
@@ -51,12 +50,12 @@ record GuessForms(IndexView view, DocBatch batch) {
   }
 
   private List<WordForms> partsOf(WordSplit split, boolean unfinished) {
-    WordForms first = new WordForms(view);
-    WordForms second = new WordForms(view);
+    WordForms first = new WordForms(terms);
+    WordForms second = new WordForms(terms);
     first.addWord(split.first(), List.of());
     second.addWord(split.second(), unfinished ? List.of(split.second().typed()) : List.of());
-    split.firstStems(view.schema().analysis()).forEach(stem -> first.add(List.of(stem)));
-    split.secondStems(view.schema().analysis()).forEach(stem -> second.add(List.of(stem)));
+    split.firstStems(terms.view.schema().analysis()).forEach(stem -> first.add(List.of(stem)));
+    split.secondStems(terms.view.schema().analysis()).forEach(stem -> second.add(List.of(stem)));
     return List.of(first, second);
   }
 }

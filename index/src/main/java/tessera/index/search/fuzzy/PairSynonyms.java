@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import tessera.index.segment.IndexView;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Synonym;
 import tessera.index.text.UnspacedRun;
@@ -49,10 +48,10 @@ record PairSynonyms(UnspacedRun run, Set<Synonym> ofFirst, Set<Synonym> ofSecond
   }
 
   /** Takes what adds a synonym's forms to those of its character. A listing needs one of each. */
-  List<WordForms> forms(IndexView view, BiConsumer<Synonym, WordForms> add) {
+  List<WordForms> forms(SoughtTerms terms, BiConsumer<Synonym, WordForms> add) {
     List<WordForms> both = new ArrayList<>(2);
     for (Set<Synonym> synonyms : List.of(ofFirst, ofSecond)) {
-      both.add(new WordForms(view));
+      both.add(new WordForms(terms));
       synonyms.forEach(synonym -> add.accept(synonym, both.getLast()));
     }
     return both;

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
@@ -44,6 +43,7 @@ final class QueryExpansion {
   private static final int CHARS_PER_LONG = Long.SIZE / Character.SIZE;
 
   private final IndexView view;
+  private final SoughtTerms terms;
   private final Query request;
   private final ParsedQuery query;
   private final MatchOptions matchOptions;
@@ -79,6 +79,7 @@ final class QueryExpansion {
       DocBatch batch,
       SearchContext context) {
     this.view = view;
+    terms = new SoughtTerms(view);
     this.query = query.parsed();
     request = query;
     this.census = census;
@@ -87,7 +88,8 @@ final class QueryExpansion {
     matchOptions = query.matchOptions();
     typoFinder = new TypoFinder(view, context);
     holders = new HolderCounter(view, query, batch, context);
-    synonymForms = new SynonymForms(view, this.query.forms(), typoFinder, census, holders, context);
+    synonymForms =
+        new SynonymForms(terms, this.query.forms(), typoFinder, census, holders, context);
     Synonyms rules = matchOptions.synonyms() ? view.synonyms() : Synonyms.NONE;
     synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
@@ -119,7 +121,6 @@ final class QueryExpansion {
   List<SegmentTerms> segments() {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
-      findTogether(term -> term.exact);
 
       LevelSurvey survey = new LevelSurvey(view, distinct.size(), matchOptions, this::wording);
       for (LiveSegment live : view.segments()) {
@@ -145,7 +146,7 @@ final class QueryExpansion {
   List<WordForms> wholeWords() {
     List<WordForms> all = new ArrayList<>(query.wholeWords().size());
     for (Alternative whole : query.wholeWords()) {
-      WordForms forms = new WordForms(view);
+      WordForms forms = new WordForms(terms);
       forms.add(whole.words());
       if (view.schema().analysis().isRevised()) {
         Consumer<Alternative> offer =
@@ -199,7 +200,6 @@ final class QueryExpansion {
         if (hasTypos) {
           addFurtherTypos(unknownWords(hasOwnMatch.getAsBoolean()));
         }
-        findTogether(term -> term.guessed);
       }
     }
     return widened;
@@ -268,7 +268,7 @@ final class QueryExpansion {
     if (hasAny) {
       var _ = segments();
     }
-    GuessForms forms = new GuessForms(view, batch);
+    GuessForms forms = new GuessForms(terms, batch);
     for (HalfTypedGuess guess : halfTyped) {
       byPlace
           .subList(guess.from(), byPlace.size())
@@ -290,7 +290,7 @@ final class QueryExpansion {
         QueryTerm term = byPlace.get(pair.run().firstWord());
         term.guessed.addConjunction(
             pair.forms(
-                view,
+                terms,
                 (synonym, all) -> {
                   all.addAll(synonymForms.exactly(synonym));
                   all.addAll(synonymForms.loosely(synonym, doubted.contains(term)));
@@ -392,7 +392,7 @@ final class QueryExpansion {
       byPlace.add(
           byWord.computeIfAbsent(
               starts.isEmpty() ? word.word() : "",
-              _ -> new QueryTerm(view, typoFinder, word, starts)));
+              _ -> new QueryTerm(terms, typoFinder, word, starts)));
       byPlace.getLast().isTelling |= !query.links().contains(byPlace.size() - 1);
     }
     distinct.addAll(byWord.values());
@@ -407,7 +407,7 @@ final class QueryExpansion {
             .get(pair.run().firstWord())
             .exact
             .addConjunction(
-                pair.forms(view, (synonym, all) -> all.addAll(synonymForms.exactly(synonym))));
+                pair.forms(terms, (synonym, all) -> all.addAll(synonymForms.exactly(synonym))));
       }
     }
     for (Alternative start : query.completions()) {
@@ -415,12 +415,6 @@ final class QueryExpansion {
           .subList(start.from(), start.to())
           .forEach(term -> term.exact.addStart(start.words().getFirst()));
     }
-  }
-
-  private void findTogether(Function<QueryTerm, WordForms> formsOf) {
-    List<WordForms> all = new ArrayList<>(distinct.size());
-    distinct.forEach(term -> all.add(formsOf.apply(term)));
-    WordForms.findTogether(view, all);
   }
 
   private void addExact(Alternative other) {

@@ -45,12 +45,12 @@ final class QueryTerm {
   /**
    * @param starts none, unless it is unfinished
    */
-  QueryTerm(IndexView view, TypoFinder typoFinder, QueryWord word, List<String> starts) {
-    this.view = view;
+  QueryTerm(SoughtTerms terms, TypoFinder typoFinder, QueryWord word, List<String> starts) {
+    view = terms.view;
     this.typoFinder = typoFinder;
     this.word = word;
-    exact = new WordForms(view);
-    guessed = new WordForms(view);
+    exact = new WordForms(terms);
+    guessed = new WordForms(terms);
     letters = word.word().codePointCount(0, word.word().length());
     unfinished = !starts.isEmpty();
 

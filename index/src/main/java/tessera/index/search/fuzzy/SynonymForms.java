@@ -27,6 +27,7 @@ final class SynonymForms {
   private record Key(String text, String beside, Degree degree) {}
 
   private final IndexView view;
+  private final SoughtTerms terms;
   private final List<String> typed;
   private final TypoFinder typoFinder;
   private final Census census;
@@ -37,13 +38,14 @@ final class SynonymForms {
   private boolean hasLooseForms;
 
   SynonymForms(
-      IndexView view,
+      SoughtTerms terms,
       List<String> typed,
       TypoFinder typoFinder,
       Census census,
       HolderCounter holders,
       SearchContext context) {
-    this.view = view;
+    this.terms = terms;
+    view = terms.view;
     this.typed = typed;
     this.typoFinder = typoFinder;
     this.census = census;
@@ -78,7 +80,7 @@ final class SynonymForms {
     context.check();
     SynonymPhrase phrase = phraseOf(key.text);
     List<Alternative> others = new ArrayList<>(0);
-    WordForms forms = new WordForms(view);
+    WordForms forms = new WordForms(terms);
     if (key.degree != Degree.EXACT) {
       others.addAll(GuessFilter.guessesAt(phrase.query(), view));
       if (key.degree == Degree.MISTYPED) {
@@ -133,7 +135,7 @@ final class SynonymForms {
   }
 
   private WordForms justWord(String word) {
-    WordForms forms = new WordForms(view);
+    WordForms forms = new WordForms(terms);
     forms.add(List.of(word));
     return forms;
   }

@@ -2,8 +2,10 @@ package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
@@ -11,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
+import tessera.index.search.fuzzy.SoughtTerms.Sought;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.Segment;
-import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
 import tessera.index.text.Plurals;
@@ -40,11 +42,10 @@ final class WordForms {
   /** Shorter starts would surprise: "mic" is not on the way to "mouse" for most shoppers. */
   private static final int MIN_PLURAL_START = 4;
 
-  private static final int MAX_FOUND_TOGETHER = 32;
-
   private final IndexView view;
-  private final Set<List<String>> phrases = new LinkedHashSet<>(2);
-  private final List<Term> starts = new ArrayList<>(0);
+  private final SoughtTerms terms;
+  private final Map<List<String>, List<Sought>> phrases = new LinkedHashMap<>(2);
+  private final List<Sought> starts = new ArrayList<>(0);
   private final List<DigitlessCompletions> guessedStarts = new ArrayList<>(0);
   private List<Listing> named = List.of();
 
@@ -59,30 +60,28 @@ final class WordForms {
   /** Those of the phrases that are a synonym's, and so not the parts of the word itself. */
   private Set<List<String>> ofSynonyms = Set.of();
 
-  // Each is made on first use, for all segments.
+  /** By segment. Each is made on first use. */
+  private @Nullable UnionPostings @Nullable [] holdersBySegment;
 
-  /** The words of the phrases, in order, and then the starts. */
-  private @Nullable TermFinder finder;
-
-  /** Those of other forms, with which it shares the finder. */
-  private int termsBefore;
-
-  private boolean isFoundEverywhere;
-
-  /** By start. */
+  /** By start. Each is made on first use, for all segments. */
   private final List<@Nullable Completions> completions = new ArrayList<>(0);
 
-  WordForms(IndexView view) {
-    this(view, false);
+  WordForms(SoughtTerms terms) {
+    this(terms, false);
   }
 
-  private WordForms(IndexView view, boolean needsHeadline) {
-    this.view = view;
+  private WordForms(SoughtTerms terms, boolean needsHeadline) {
+    this.terms = terms;
+    view = terms.view;
     this.needsHeadline = needsHeadline;
   }
 
   void add(List<String> phrase) {
-    phrases.add(phrase);
+    if (!phrases.containsKey(phrase)) {
+      List<Sought> words = new ArrayList<>(phrase.size());
+      phrase.forEach(word -> words.add(terms.word(word)));
+      phrases.put(phrase, words);
+    }
   }
 
   void add(Alternative other) {
@@ -138,11 +137,11 @@ final class WordForms {
 
   /** Takes those of a synonym, which have no starts and name no listing. */
   void addAll(WordForms others) {
-    phrases.addAll(others.phrases);
+    phrases.putAll(others.phrases);
     if (ofSynonyms.isEmpty()) {
       ofSynonyms = new LinkedHashSet<>();
     }
-    ofSynonyms.addAll(others.phrases);
+    ofSynonyms.addAll(others.phrases.keySet());
     if (others.inHeadline != null) {
       inHeadline().addAll(others.inHeadline);
     }
@@ -150,7 +149,7 @@ final class WordForms {
   }
 
   void addStart(String start) {
-    starts.add(Term.start(new BytesRef(start)));
+    starts.add(terms.start(start));
     completions.add(null);
   }
 
@@ -166,16 +165,14 @@ final class WordForms {
    */
   void addAmong(
       Set<String> ofText, Listing listing, boolean inParts, DocBatch batch, Set<String> found) {
-    int term = 0;
-    for (List<String> phrase : phrases) {
+    for (List<String> phrase : phrases.keySet()) {
       List<String> here = new ArrayList<>(phrase);
       here.retainAll(ofText);
       boolean isAllHere = here.size() == phrase.size() && !needsHeadline;
       if ((inParts || ofSynonyms.contains(phrase) || Set.copyOf(phrase).size() == 1)
-          && (isAllHere || (!here.isEmpty() && has(listing, term, phrase.size())))) {
+          && (isAllHere || (!here.isEmpty() && has(listing, phrase)))) {
         found.addAll(here);
       }
-      term += phrase.size();
     }
     if (!starts.isEmpty() || !guessedStarts.isEmpty()) {
       List<String> here = ofText.stream().filter(this::isCompletion).toList();
@@ -213,8 +210,8 @@ final class WordForms {
   }
 
   boolean hasStartOf(Term word) {
-    for (Term start : starts) {
-      if (start.covers(word)) {
+    for (Sought start : starts) {
+      if (start.term().covers(word)) {
         return true;
       }
     }
@@ -223,16 +220,14 @@ final class WordForms {
 
   /** Adds the listings of the segment at an index that have any of them. */
   void addTo(UnionPostings holders, int index, DocBatch batch) {
-    int term = 0;
-    for (List<String> phrase : phrases) {
-      List<Postings> lists = listsOf(index, term, phrase.size());
+    for (Map.Entry<List<String>, List<Sought>> phrase : phrases.entrySet()) {
+      List<Postings> lists = listsOf(index, phrase.getValue());
       if (lists.size() == 1 && !needsHeadline) {
         holders.add(lists.getFirst());
       } else if (!lists.isEmpty()) {
         Segment segment = view.segments().get(index).segment();
-        PhraseCache.add(segment, phrase, lists, needsHeadline, holders, batch.aside());
+        PhraseCache.add(segment, phrase.getKey(), lists, needsHeadline, holders, batch.aside());
       }
-      term += phrase.size();
     }
     if (inHeadline != null) {
       inHeadline.addTo(holders, index, batch);
@@ -243,10 +238,10 @@ final class WordForms {
       holders.addIntersectionOfUnions(each, needsHeadline);
     }
     if (!needsHeadline) {
-      addCompletions(holders, index, term, batch);
+      addCompletions(holders, index, batch);
     } else if (!starts.isEmpty() || !guessedStarts.isEmpty()) {
       UnionPostings anywhere = emptyUnion(index, batch);
-      addCompletions(anywhere, index, term, batch);
+      addCompletions(anywhere, index, batch);
       holders.addHeadlinesOf(anywhere);
     }
     for (Listing listing : named) {
@@ -258,14 +253,21 @@ final class WordForms {
 
   /** The listings of the segment at an index that have any of them. */
   UnionPostings holdersIn(int index, DocBatch batch) {
-    UnionPostings holders = emptyUnion(index, batch);
-    addTo(holders, index, batch);
+    if (holdersBySegment == null) {
+      holdersBySegment = new UnionPostings[view.segments().size()];
+    }
+    UnionPostings holders = holdersBySegment[index];
+    if (holders == null) {
+      holders = emptyUnion(index, batch);
+      holdersBySegment[index] = holders;
+      addTo(holders, index, batch);
+    }
     return holders;
   }
 
   private WordForms inHeadline() {
     if (inHeadline == null) {
-      inHeadline = new WordForms(view, true);
+      inHeadline = new WordForms(terms, true);
     }
     return inHeadline;
   }
@@ -274,9 +276,9 @@ final class WordForms {
     return new UnionPostings(view.segments().get(index).segment().size(), batch);
   }
 
-  private void addCompletions(UnionPostings holders, int index, int firstTerm, DocBatch batch) {
+  private void addCompletions(UnionPostings holders, int index, DocBatch batch) {
     for (int start = 0; start < starts.size(); start++) {
-      Postings written = postings(index, firstTerm + start);
+      Postings written = starts.get(start).in(index);
       if (written == null) {
         completionsOf(start, batch).addLater(holders, index);
       } else {
@@ -295,8 +297,8 @@ final class WordForms {
     return (inItsHeadline ? holders.keepHeadline(doc, 1) : holders.keep(doc, 1)) == 1;
   }
 
-  private boolean has(Listing listing, int firstTerm, int length) {
-    List<Postings> lists = listsOf(listing.segment, firstTerm, length);
+  private boolean has(Listing listing, List<String> phrase) {
+    List<Postings> lists = listsOf(listing.segment, phrases.getOrDefault(phrase, List.of()));
     int[] doc = {listing.doc};
     return !lists.isEmpty()
         && lists.stream()
@@ -304,10 +306,10 @@ final class WordForms {
   }
 
   /** Those of a phrase's words, or none if the segment lacks one. */
-  private List<Postings> listsOf(int index, int firstTerm, int length) {
-    List<Postings> lists = new ArrayList<>(length);
-    for (int term = firstTerm; term < firstTerm + length; term++) {
-      Postings list = postings(index, term);
+  private List<Postings> listsOf(int index, List<Sought> words) {
+    List<Postings> lists = new ArrayList<>(words.size());
+    for (Sought word : words) {
+      Postings list = word.in(index);
       if (list == null || (needsHeadline && !list.hasHeadline())) {
         return List.of();
       }
@@ -319,60 +321,9 @@ final class WordForms {
   private Completions completionsOf(int start, DocBatch batch) {
     Completions known = completions.get(start);
     if (known == null) {
-      known = new Completions(view, starts.get(start), batch.aside());
+      known = new Completions(view, starts.get(start).term(), batch.aside());
       completions.set(start, known);
     }
     return known;
-  }
-
-  /**
-   * Looks up those that have not been read yet in every segment at once, so that misses overlap.
-   */
-  static void findTogether(IndexView view, List<WordForms> all) {
-    List<WordForms> sharing = new ArrayList<>(all.size());
-    List<Term> terms = new ArrayList<>();
-    for (WordForms outer : all) {
-      for (WordForms forms = outer; forms != null; forms = forms.inHeadline) {
-        if (forms.finder == null
-            && !forms.phrases.isEmpty()
-            && terms.size() + forms.phrases.size() <= MAX_FOUND_TOGETHER) {
-          sharing.add(forms);
-          forms.addTermsTo(terms);
-        }
-      }
-    }
-    TermFinder finder = terms.isEmpty() ? null : TermFinder.ofEach(view, terms);
-    for (WordForms forms : sharing) {
-      forms.finder = finder;
-      forms.isFoundEverywhere = true;
-    }
-  }
-
-  private void addTermsTo(List<Term> terms) {
-    termsBefore = terms.size();
-    for (List<String> phrase : phrases) {
-      phrase.forEach(form -> terms.add(Term.word(new BytesRef(form))));
-    }
-    terms.addAll(starts);
-  }
-
-  private @Nullable Postings postings(int index, int term) {
-    TermFinder found = finderFor(index);
-    return found.postings(index, termsBefore + term);
-  }
-
-  /** Whether a word is in any listing is usually settled by the largest segment alone. */
-  private TermFinder finderFor(int index) {
-    if (finder == null) {
-      List<Term> terms = new ArrayList<>();
-      addTermsTo(terms);
-      finder = TermFinder.of(view, terms);
-      finder.findEachIn(0);
-    }
-    if (index > 0 && !isFoundEverywhere) {
-      finder.findEach();
-      isFoundEverywhere = true;
-    }
-    return finder;
   }
 }
