@@ -1,9 +1,13 @@
 package tessera.index.io;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A string of bytes for each doc.
@@ -14,14 +18,50 @@ import org.apache.lucene.util.BytesRefBuilder;
  * </pre>
  */
 public final class BytesColumn {
+  private static final int MOST_FETCHED_BYTES = 3 * PrefetchBatch.LINE_BYTES;
+
+  /** No budget counts the strings while they are gathered. */
+  private static final int MOST_DERIVED_BYTES = 64 << 20;
+
   private final CheckedBytes bytes;
   private final long offset;
   private final Packed starts;
 
   public BytesColumn(Varints.Reader contents) {
-    bytes = contents.bytes();
-    offset = contents.nextLong();
-    starts = Packed.open(contents);
+    this(contents.bytes(), contents.nextLong(), Packed.open(contents));
+  }
+
+  private BytesColumn(CheckedBytes bytes, long offset, Packed starts) {
+    this.bytes = bytes;
+    this.offset = offset;
+    this.starts = starts;
+  }
+
+  /**
+   * A column in {@linkplain CheckedBytes#takeMemory a segment's memory}, or null if it has too
+   * little.
+   */
+  public static @Nullable BytesColumn derive(
+      CheckedBytes segment, int size, IntFunction<BytesRef> strings, Arena scratch) {
+    OffHeapBuffer all = new OffHeapBuffer(scratch);
+    OffHeapInts starts = OffHeapInts.allocate(size + 1L, scratch);
+    for (int doc = 0; doc < size; doc++) {
+      all.addBytes(strings.apply(doc));
+      if (all.sizeBytes() > MOST_DERIVED_BYTES) {
+        return null;
+      }
+      starts.set(doc + 1L, (int) all.sizeBytes());
+    }
+    long offset = starts.memory().byteSize();
+    MemorySegment memory = segment.takeMemory(offset + all.sizeBytes() + Long.BYTES);
+    if (memory == null) {
+      return null;
+    }
+    MemorySegment.copy(
+        starts.memory(), ValueLayout.JAVA_INT, 0, memory, CheckedBytes.U32, 0, size + 1L);
+    all.copyTo(memory, offset);
+    CheckedBytes derived = segment.over(memory);
+    return new BytesColumn(derived, offset, new Packed(derived, 0, Integer.SIZE));
   }
 
   public static void write(
@@ -64,6 +104,18 @@ public final class BytesColumn {
 
   public void addString(int doc, PrefetchBatch prefetch) {
     prefetch.add(bytes, offset + starts.get(doc));
+  }
+
+  /** As {@link #addString}, for one of up to three lines. The processor fetches any more. */
+  public void addWholeString(int doc, PrefetchBatch prefetch) {
+    long start = starts.get(doc);
+    long end = Math.min(starts.get(doc + 1), start + MOST_FETCHED_BYTES);
+    for (long at = start; at < end; at += PrefetchBatch.LINE_BYTES) {
+      prefetch.add(bytes, offset + at);
+    }
+    if (start < end) {
+      prefetch.add(bytes, offset + end - 1);
+    }
   }
 
   /** Compares a doc's string with a key, by unsigned bytes. */

@@ -67,6 +67,15 @@ public final class OffHeapBuffer {
     }
   }
 
+  public void copyTo(MemorySegment target, long offset) {
+    for (long done = 0; done < sizeBytes; ) {
+      MemorySegment page = pages[pageOf(done)];
+      MemorySegment.copy(
+          page, 0, target, offset + done, Math.min(page.byteSize(), sizeBytes - done));
+      done += page.byteSize();
+    }
+  }
+
   private MemorySegment lastPage() {
     int page = pageOf(sizeBytes);
     if (page == pageCount) {

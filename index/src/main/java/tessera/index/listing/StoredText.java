@@ -25,7 +25,7 @@ public final class StoredText {
   }
 
   /** The same as one JSON value, or else empty, until the next call. */
-  public BytesRef jsonOf(BytesRef stored, Field field) {
+  private BytesRef jsonOf(BytesRef stored, Field field) {
     json.clear();
     MemberCursor member = new MemberCursor(stored);
     while (member.next() && member.tag <= field.ordinal()) {

@@ -100,11 +100,6 @@ public record HeapBudget(long heapBytes) {
     return Math.min(32 << 20, heapBytes / 32);
   }
 
-  /** The tokens of the headlines that were scored lately. They too lie off the heap. */
-  public long headlineCacheBytes() {
-    return Math.min(512 << 20, cacheBytes());
-  }
-
   /** The typed words whose typos are kept, in under 1 KiB each. It is a power of two. */
   public int cachedTypoWords() {
     return Integer.highestOneBit(Math.clamp(heapBytes >> 17, 1, 1 << 17));
@@ -135,7 +130,9 @@ public record HeapBudget(long heapBytes) {
     return Math.min(512 << 20, heapBytes / 8);
   }
 
-  /** The recipes by which recent merges are shipped: some ten bytes for each of their listings. */
+  /**
+   * The recipes by which recent merges are shipped: some fifteen bytes for each of their listings.
+   */
   public long recipeBytes() {
     return cacheBytes();
   }

@@ -50,6 +50,7 @@ public final class Segment {
   private final BytesColumn ids;
   private final HashIndex idIndex;
   private final CrowdedIds crowdedIds;
+  private final Headlines headlines;
   private final Packed large;
   private final WrittenNumbers[] numbers;
   private final WrittenNumbers ranks;
@@ -74,6 +75,7 @@ public final class Segment {
     stored = new StoredListings(contents);
     ids = new BytesColumn(contents);
     idIndex = new HashIndex(contents);
+    headlines = new Headlines(contents, size);
     large = Packed.open(contents);
     numbers = openNumbers(contents, schema, size);
     ranks = numbers[schema.rank().ordinal()];
@@ -236,6 +238,10 @@ public final class Segment {
 
   public KeywordColumn keywords(Field field) {
     return Objects.requireNonNull(keywords[field.ordinal()], "not a keyword field");
+  }
+
+  public Headlines headlines() {
+    return headlines;
   }
 
   /** Checks every block of the file. */

@@ -2,12 +2,15 @@ package tessera.index.segment;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import tessera.index.io.BytesColumn;
 import tessera.index.listing.CommonBytes;
 
 /**
  * Finds the ranges of a merge's output that its inputs have too: the stored listings, less what
- * patches have changed, and the ids.
+ * patches have changed, the ids and the headlines' tokens.
  */
 public final class SharedRanges {
   /** Where each doc of the output came from. */
@@ -53,15 +56,23 @@ public final class SharedRanges {
     for (int doc = 0; doc < output.size(); doc++) {
       visitListing(doc, origins.inputOf(doc), origins.docInInput(doc));
     }
-    long to = output.ids().offsetOf(0);
-    for (int doc = 0; doc < output.size(); doc++) {
-      int input = origins.inputOf(doc);
-      long from = inputs.get(input).segment().ids().offsetOf(origins.docInInput(doc));
-      long end = output.ids().offsetOf(doc + 1);
-      visitor.visit(to, input, from, (int) (end - to));
-      to = end;
-    }
+    visitColumn(Segment::ids);
+    visitColumn(segment -> segment.headlines().written());
     return true;
+  }
+
+  /** A segment's column is null if its file has none. */
+  private void visitColumn(Function<Segment, @Nullable BytesColumn> columnOf) {
+    BytesColumn merged = columnOf.apply(output);
+    for (int doc = 0; merged != null && doc < output.size(); doc++) {
+      int input = origins.inputOf(doc);
+      BytesColumn source = columnOf.apply(inputs.get(input).segment());
+      if (source != null) {
+        long to = merged.offsetOf(doc);
+        long from = source.offsetOf(origins.docInInput(doc));
+        visitor.visit(to, input, from, (int) (merged.offsetOf(doc + 1) - to));
+      }
+    }
   }
 
   private void visitListing(int doc, int input, int docInInput) {

@@ -232,15 +232,19 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
       indexWords(text, language, sink);
       return true;
     } catch (RuntimeException | StackOverflowError fault) {
-      if (!HAS_FAILED.getAndSet(true)) {
-        System.getLogger(Analysis.class.getName())
-            .log(
-                System.Logger.Level.ERROR,
-                "A text could not be analysed whole, and may lack words. No later one is reported: "
-                    + Json.excerpt(text.utf8ToString()),
-                fault);
-      }
+      reportFault(text, fault);
       return false;
+    }
+  }
+
+  static void reportFault(BytesRef text, Throwable fault) {
+    if (!HAS_FAILED.getAndSet(true)) {
+      System.getLogger(Analysis.class.getName())
+          .log(
+              System.Logger.Level.ERROR,
+              "A text could not be analysed whole, and may lack words. No later one is reported: "
+                  + Json.excerpt(text.utf8ToString()),
+              fault);
     }
   }
 

@@ -14,7 +14,8 @@ import tessera.index.text.Token.Seam;
  * A text's words in their order, which the index does not keep. They are the pieces from which
  * {@link Analysis} makes the index's words, divided wherever sellers disagree on a space.
  *
- * <p>They are never stored, so listings of every analysis get the newest rules.
+ * <p>Listings of every analysis get the newest rules. Segments hold their headlines' tokens, so a
+ * change to what {@link #of} gives needs a new {@link HeadlineTokens#VERSION}.
  */
 public final class Tokens {
   /** A longer word is cut. */

@@ -15,9 +15,11 @@ import tessera.index.io.ShortBytes;
 import tessera.index.listing.Listing;
 import tessera.index.memory.HeapBudget;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
+import tessera.index.text.HeadlineSplitter;
 
 /**
  * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
@@ -58,6 +60,7 @@ public final class Document {
   private final long[] numbers;
 
   private final BytesRefBuilder terms = new BytesRefBuilder();
+  private final BytesRefBuilder headline = new BytesRefBuilder();
   private final long buildBytes;
   private int termCount;
 
@@ -70,11 +73,15 @@ public final class Document {
     numbers = new long[2 * schema.fields().size()];
     ShortBytes.reserve(terms, listing.stored().length * 5 / 4); // Enough for most text.
     setNumber(schema.rank(), 0);
+    HeadlineSplitter splitter = new HeadlineSplitter(schema.analysis(), headline);
     listing.visit(
         new Listing.Visitor() {
           @Override
           public void string(Field field, BytesRef value) {
             addTerms(field, value, schema.analysis());
+            if (field.headline()) {
+              splitter.add(value, field.type() == FieldType.TEXT);
+            }
           }
 
           @Override
@@ -84,7 +91,7 @@ public final class Document {
         });
     rank = number(schema.rank()).orElseThrow();
     buildBytes =
-        (long) HeapBudget.BUILD_COPIES * listing.stored().length
+        (long) HeapBudget.BUILD_COPIES * (listing.stored().length + headline.length())
             + (long) Long.BYTES * numbers.length
             + termsBuildBytes();
     if (buildBytes > MAX_BUILD_BYTES) {
@@ -122,6 +129,11 @@ public final class Document {
     return packed;
   }
 
+  /** Its {@link tessera.index.text.HeadlineTokens}. */
+  BytesRef headline() {
+    return headline.get();
+  }
+
   boolean isLarge() {
     return large;
   }
@@ -155,6 +167,16 @@ public final class Document {
     for (int i = from; i < to; i++) {
       Document each = documents[i];
       sum += each.id[0] + (int) each.numbers[each.numbers.length - 1] + loadFirstLines(each.packed);
+    }
+    PrefetchBatch.keep(sum);
+  }
+
+  /** The same for their headlines' tokens. */
+  static void fetchHeadlines(Document[] documents, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      BytesRef tokens = documents[i].headline();
+      sum += tokens.length == 0 ? 0 : tokens.bytes[0] + tokens.bytes[tokens.length - 1];
     }
     PrefetchBatch.keep(sum);
   }

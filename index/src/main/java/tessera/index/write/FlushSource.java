@@ -42,6 +42,14 @@ final class FlushSource implements SegmentSource {
   }
 
   @Override
+  public BytesRef headline(int doc) {
+    if (doc % GROUP == 0) {
+      Document.fetchHeadlines(documents, doc, Math.min(doc + GROUP, documents.length));
+    }
+    return documents[doc].headline();
+  }
+
+  @Override
   public boolean isLarge(int doc) {
     return documents[doc].isLarge();
   }

@@ -13,11 +13,14 @@ import tessera.index.listing.Listing;
 import tessera.index.listing.Overlay;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.Segment;
+import tessera.index.segment.StoredHeadline;
 
 /**
  * A merge's live listings. Patches are folded in and postings renumbered; no text is analysed
- * again.
+ * again, but for the headlines of an input that lacks their tokens.
  */
 final class MergeSource implements SegmentSource {
   private final LiveSegment[] inputs;
@@ -26,16 +29,19 @@ final class MergeSource implements SegmentSource {
   private final OffHeapLongs large;
   private final BytesRefBuilder id = new BytesRefBuilder();
   private final BytesRefBuilder stored = new BytesRefBuilder();
+  private final BytesRefBuilder headline = new BytesRefBuilder();
+  private final StoredHeadline storedHeadline;
 
   /** The field whose numbers were last asked for, and its column in each input. */
   private int numbersOrdinal = -1;
 
   private final NumericColumn[] numbers;
 
-  MergeSource(List<LiveSegment> inputs, MergeOrder order, Arena scratch) {
+  MergeSource(List<LiveSegment> inputs, Schema schema, MergeOrder order, Arena scratch) {
     this.inputs = inputs.toArray(LiveSegment[]::new);
     this.order = order;
     terms = new TermMerger(this.inputs, order, scratch);
+    storedHeadline = new StoredHeadline(schema);
     large = OffHeapLongs.allocateBits(order.size(), scratch);
     numbers = new NumericColumn[inputs.size()];
   }
@@ -62,6 +68,17 @@ final class MergeSource implements SegmentSource {
       large.setBit(doc);
     }
     return stored.get();
+  }
+
+  @Override
+  public BytesRef headline(int doc) {
+    Segment input = inputs[order.inputOf(doc)].segment();
+    int there = order.docInInput(doc);
+    if (!input.headlines().has(there)) {
+      return storedHeadline.read(input, there).get();
+    }
+    input.headlines().get(there, headline);
+    return headline.get();
   }
 
   @Override

@@ -51,6 +51,11 @@ public final class RowSegments {
     }
 
     @Override
+    public BytesRef headline(int doc) {
+      return new BytesRef();
+    }
+
+    @Override
     public OptionalLong number(Field field, int doc) {
       return OptionalLong.of(rows.get(doc).rank);
     }

@@ -42,7 +42,8 @@ public final class SegmentMerger {
       return new MergeOrder(inputs, 0, scratch);
     }
     MergeOrder order = new MergeOrder(inputs, SegmentWriter.checkSize(liveCount), scratch);
-    SegmentWriter.write(new MergeSource(inputs, order, scratch), schema, format, out, scratch);
+    SegmentWriter.write(
+        new MergeSource(inputs, schema, order, scratch), schema, format, out, scratch);
     return order;
   }
 }

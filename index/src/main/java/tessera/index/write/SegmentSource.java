@@ -17,6 +17,9 @@ public interface SegmentSource {
 
   BytesRef stored(int doc);
 
+  /** Its {@link tessera.index.text.HeadlineTokens}. */
+  BytesRef headline(int doc);
+
   OptionalLong number(Field field, int doc);
 
   /**

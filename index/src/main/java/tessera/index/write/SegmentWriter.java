@@ -16,6 +16,7 @@ import tessera.index.io.SegmentOutput;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.segment.Headlines;
 import tessera.index.segment.Segment;
 import tessera.index.segment.StoredListings;
 import tessera.index.terms.Term;
@@ -30,6 +31,7 @@ import tessera.index.text.Analysis;
  * identity   contents only: {@link Analysis#version}, schema fingerprint, listing count
  * stored     contents: codec, 1 for packed values; then the {@link StoredListings}
  * ids        a {@link BytesColumn}, and a {@link HashIndex} from an id to its doc
+ * headlines  from format 6 on: the {@link Headlines}
  * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
  * unused     contents only: an offset, at which format 4 had a section
@@ -80,6 +82,9 @@ public final class SegmentWriter {
     out.describe(Segment.PACKED_VALUES);
     StoredListings.write(out, size, source::stored, starts);
     writeIds(starts);
+    if (out.version() >= Headlines.FIRST_FORMAT) {
+      Headlines.write(out, size, source::headline, starts);
+    }
     writeLarge();
     writeNumbers();
     out.describe(out.offset());

@@ -72,6 +72,7 @@ final class SegmentModel {
     List<Consumer<Segment>> checks = new ArrayList<>();
     checks.add(this::checkStored);
     checks.add(this::checkIds);
+    checks.add(this::checkHeadlines);
     checks.add(this::prefetchTheEdges);
     checks.add(segment -> checkRankOrder(segment, random));
     checks.add(segment -> checkTerms(segment, words, Term::word, random));
@@ -88,6 +89,16 @@ final class SegmentModel {
       }
     }
     return checks;
+  }
+
+  private void checkHeadlines(Segment segment) {
+    BytesRefBuilder found = new BytesRefBuilder();
+    StoredHeadline expected = new StoredHeadline(SCHEMA);
+    for (int doc = 0; doc < size(); doc++) {
+      segment.headlines().get(doc, found);
+      assertThat(found.get())
+          .isEqualTo(expected.of(new BytesRef(listings.get(doc).stored())).get());
+    }
   }
 
   private int size() {

@@ -64,6 +64,11 @@ final class SyntheticSource implements SegmentSource {
   }
 
   @Override
+  public BytesRef headline(int doc) {
+    return new BytesRef();
+  }
+
+  @Override
   public boolean isLarge(int doc) {
     return false;
   }

@@ -12,9 +12,11 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
+import tessera.index.segment.Headlines;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.part.PartId;
+import tessera.store.segment.StoredSegment;
 
 /**
  * Loads the segments that were not loaded as they arrived: those that the node started with, and
@@ -32,6 +34,7 @@ final class SegmentLoader {
   private final Set<PartId> warmed = new HashSet<>();
   private List<CheckedBytes> loading = List.of();
   private boolean warming;
+  private boolean deriving;
   private boolean stopped;
   private volatile boolean caughtUp;
 
@@ -84,6 +87,23 @@ final class SegmentLoader {
     }
   }
 
+  /**
+   * Gives one loaded segment of an older format some more of its {@link Headlines}. A piece for
+   * each call keeps the work to a small share of a core.
+   */
+  void derive(List<StoredSegment> segments) {
+    for (StoredSegment segment : segments) {
+      if (caughtUp && !deriving && wantsDeriving(segment)) {
+        deriving = true;
+        run(
+            List.of(SegmentEdition.inUse(segment)),
+            () -> deriveMore(segment),
+            () -> deriving = false,
+            failures -> failures.forEach(this::setAside));
+      }
+    }
+  }
+
   /** Whether it has once loaded all that there was room for. Any thread. */
   boolean hasCaughtUp() {
     return caughtUp;
@@ -126,6 +146,21 @@ final class SegmentLoader {
       }
     }
     return failures;
+  }
+
+  private static List<Failure> deriveMore(StoredSegment segment) {
+    try {
+      Headlines.deriveMore(segment.live());
+      return List.of();
+    } catch (CorruptDataException damage) {
+      return List.of(new Failure(segment.id(), damage));
+    }
+  }
+
+  private boolean wantsDeriving(StoredSegment segment) {
+    return segment.bytes().isLoaded()
+        && segment.live().segment().headlines().wantsDeriving()
+        && !failedAtNanos.containsKey(segment.id());
   }
 
   private void setAside(Failure failure) {

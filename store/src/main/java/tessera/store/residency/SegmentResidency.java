@@ -68,6 +68,7 @@ public final class SegmentResidency {
     unloader.consider(inUse(nextEditions), unwanted, memoryToLoad(awaited));
     loader.load(awaited.isEmpty() ? nextEditions : awaited);
     loader.warm(mapped);
+    loader.derive(manifest.segments());
     trimCaches();
   }
 

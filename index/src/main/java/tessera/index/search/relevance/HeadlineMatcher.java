@@ -5,11 +5,11 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
-import tessera.index.schema.Schema;
 import tessera.index.search.request.Signal;
+import tessera.index.text.HeadlineTokens;
 import tessera.index.text.Plurals;
 import tessera.index.text.Tokens;
 
@@ -49,13 +49,11 @@ final class HeadlineMatcher {
   private final List<Spelling> spellings = new ArrayList<>();
 
   /** Those, in their order. */
-  private final PackedTokens spelt = new PackedTokens();
+  private final TokenSet sought;
 
-  private final TokenSet asText;
-  private TokenSet asCodes;
-  private LongUnaryOperator decoder = LongUnaryOperator.identity();
+  private final HeadlineTokens token = new HeadlineTokens();
 
-  /** Where the tokens start that may be the query's: twice the index, and one more in a title. */
+  /** The places of the headline's tokens that may be the query's. */
   private int[] likely = new int[64];
 
   private int wordsWeight;
@@ -64,11 +62,11 @@ final class HeadlineMatcher {
   private @Nullable Sought lastWord;
 
   /** The last token, if it may be the start of a word. */
-  private @Nullable PackedTokens start;
+  private final TokenSet.@Nullable Member start;
 
   private int listing;
 
-  HeadlineMatcher(String query, boolean prefix, Schema schema) {
+  HeadlineMatcher(String query, boolean prefix) {
     List<String> tokens = Tokens.of(query);
     Map<String, Sought> forms = new HashMap<>();
     Map<String, Sought> words = new HashMap<>();
@@ -81,6 +79,7 @@ final class HeadlineMatcher {
       lastWord = word;
     }
     forms.values().forEach(form -> formsWeight += form.weight);
+    List<String> spelt = new ArrayList<>();
     words.forEach(
         (folded, word) -> {
           wordsWeight += word.weight;
@@ -91,70 +90,34 @@ final class HeadlineMatcher {
             }
           }
         });
-    asText = new TokenSet(spelt);
-    asCodes = asText;
-    if (prefix && !tokens.isEmpty() && query.equals(query.stripTrailing())) {
-      start = new PackedTokens();
-      start.add(tokens.getLast());
-    }
+    sought = new TokenSet(spelt);
+    boolean isUnfinished = prefix && !tokens.isEmpty() && query.equals(query.stripTrailing());
+    start = isUnfinished ? TokenSet.Member.of(tokens.getLast()) : null;
   }
 
   boolean hasWords() {
     return lastWord != null;
   }
 
-  /** Says whether it can then {@link #scoreCoded}. */
-  boolean learn(TokenCodes codes) {
-    PackedTokens coded = new PackedTokens();
-    if (!codes.encode(spelt, coded)) {
-      return false;
-    }
-    asCodes = new TokenSet(coded);
-    decoder = codes::decode;
-    return true;
-  }
-
-  /** Sets the parts of a score that come from a listing's headline. */
-  void score(PackedTokens headline, Score score) {
-    compare(headline, asText, LongUnaryOperator.identity(), score);
-  }
-
-  void scoreCoded(PackedTokens headline, Score score) {
-    compare(headline, asCodes, decoder, score);
-  }
-
-  private void compare(
-      PackedTokens headline, TokenSet sought, LongUnaryOperator toText, Score score) {
-    likely = ArrayUtil.growNoCopy(likely, headline.length);
+  /** Sets the parts of a score that come from a listing's {@link HeadlineTokens}. */
+  void score(BytesRefBuilder headline, Score score) {
+    likely = ArrayUtil.growNoCopy(likely, headline.length());
     int[] places = likely;
-    long[] longs = headline.longs;
     int count = 0;
+    // A keyword, such as a brand, has a length that says nothing.
     int titleTokens = 0;
     int anyMayCount = start == null ? 0 : 1;
-    // 0 in a keyword, such as a brand, whose length says nothing.
-    int inTitle = 0;
+    token.reset(headline);
     // Without a branch on what it reads, which a processor could not predict.
-    for (int at = 0, follows = 0; at < headline.length; at++) {
-      long part = longs[at];
-      int opensTitle = isZero(part - PackedTokens.TITLE);
-      int isMark = opensTitle | isZero(part - PackedTokens.KEYWORD);
-      int isFirst = (isMark | follows) ^ 1;
-      inTitle = (inTitle & ~isMark) | opensTitle;
-      titleTokens += isFirst & inTitle;
-      places[count] = 2 * at + inTitle;
-      count += isFirst & (sought.mayStartWith(part) | anyMayCount);
-      follows = isZero(part >>> (Long.SIZE - Byte.SIZE)) ^ 1;
+    for (int place = 0; token.next(); place = token.end()) {
+      titleTokens += token.titleBit();
+      places[count] = place;
+      count += sought.mayHave(token.head()) | anyMayCount;
     }
-    weigh(longs, count, titleTokens, sought, toText, score);
+    weigh(count, titleTokens, score);
   }
 
-  private void weigh(
-      long[] longs,
-      int count,
-      int titleTokens,
-      TokenSet sought,
-      LongUnaryOperator toText,
-      Score score) {
+  private void weigh(int count, int titleTokens, Score score) {
     listing++;
     int heldWords = 0;
     int heldForms = 0;
@@ -162,23 +125,24 @@ final class HeadlineMatcher {
     int titleTokensAsked = 0;
     Sought previous = null;
     for (int i = 0, previousEnd = 0; i < count; i++) {
-      int at = likely[i] >>> 1;
-      int number = sought.find(longs, at);
+      token.moveTo(likely[i]);
+      int number = sought.find(token);
       Sought word;
       if (number == TokenSet.ABSENT) {
-        word = hasStart(longs, at, toText) ? lastWord : null;
+        word = start != null && start.isStartOf(token) ? lastWord : null;
       } else {
         Spelling spelling = spellings.get(number);
         word = spelling.word;
         heldWords += spelling.word.holdBy(listing);
         heldForms += spelling.form == null ? 0 : spelling.form.holdBy(listing);
       }
-      if (word != null && (likely[i] & 1) != 0) {
-        Sought pair = previous == null || previousEnd != at ? null : previous.pairs.get(word);
+      if (word != null && token.titleBit() != 0) {
+        boolean follows = previousEnd == likely[i] && !token.opensValue();
+        Sought pair = previous != null && follows ? previous.pairs.get(word) : null;
         heldPairs += pair == null ? 0 : pair.holdBy(listing);
         titleTokensAsked++;
         previous = word;
-        previousEnd = PackedTokens.endOf(longs, at);
+        previousEnd = token.end();
       }
     }
     score.set(Signal.WHOLE_WORD, heldWords, wordsWeight);
@@ -195,25 +159,5 @@ final class HeadlineMatcher {
     boolean isNumber = token.charAt(0) >= '0' && token.charAt(0) <= '9';
     int letters = token.codePointCount(0, token.length());
     return new Sought(Math.min(MAX_LETTERS, letters) + (isNumber ? NUMBER_BONUS : 0));
-  }
-
-  private boolean hasStart(long[] longs, int at, LongUnaryOperator toText) {
-    if (start == null) {
-      return false;
-    }
-    int last = start.length - 1;
-    for (int i = 0; i < last; i++) {
-      if (start.longs[i] != toText.applyAsLong(longs[at + i])) {
-        return false;
-      }
-    }
-    long part = start.longs[last];
-    int typedBits = Long.SIZE - (Long.numberOfLeadingZeros(part) & -Byte.SIZE);
-    return (toText.applyAsLong(longs[at + last]) & ((1L << typedBits) - 1)) == part;
-  }
-
-  /** 1 or 0. */
-  private static int isZero(long bits) {
-    return Long.numberOfLeadingZeros(bits) / Long.SIZE;
   }
 }

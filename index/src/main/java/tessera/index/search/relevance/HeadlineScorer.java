@@ -1,53 +1,64 @@
 package tessera.index.search.relevance;
 
 import java.util.List;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
-import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
-import tessera.index.listing.StoredText;
-import tessera.index.schema.Field;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.search.collect.Hit;
+import tessera.index.segment.Headlines;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
+import tessera.index.segment.StoredHeadline;
 
-/** Puts one window's headlines to a matcher: from the node's cache, or else as they are stored. */
-final class HeadlineScorer {
-  private final IndexView view;
-  private final HeadlineMatcher matcher;
-  private final SearchContext context;
-  private final @Nullable HeadlineCache cache;
-  private final PackedTokens coded = new PackedTokens();
-  private final byte[] entry = new byte[HeadlineCache.ENTRY_ROOM_BYTES];
-
-  HeadlineScorer(IndexView view, HeadlineMatcher matcher, SearchContext context) {
-    this.view = view;
-    this.matcher = matcher;
-    this.context = context;
-    HeadlineCache shared = HeadlineCache.of(view);
-    cache = shared != null && matcher.learn(shared.codes) ? shared : null;
-  }
+/**
+ * Puts one window's headlines to a matcher. It reads a stored listing only if its segment is older
+ * than the column of {@link Headlines}, and has not derived it.
+ */
+record HeadlineScorer(IndexView view, HeadlineMatcher matcher, SearchContext context) {
+  /** Few enough that their lines stay in the processor's first cache. */
+  private static final int GROUP = 64;
 
   void score(List<Hit> window, List<Score> scores) {
-    IntsRefBuilder unread = new IntsRefBuilder();
-    if (cache != null) {
-      cache.prefetch(window);
-    }
+    IntsRefBuilder inColumn = new IntsRefBuilder();
+    IntsRefBuilder onlyStored = new IntsRefBuilder();
+    inColumn.grow(window.size());
     for (int i = 0; i < window.size(); i++) {
-      if (cache != null && cache.get(window.get(i), entry, coded)) {
-        matcher.scoreCoded(coded, scores.get(i));
-      } else {
-        unread.append(i);
-      }
+      Hit hit = window.get(i);
+      (hit.segment().headlines().has(hit.doc()) ? inColumn : onlyStored).append(i);
     }
-    if (unread.length() > 0) {
-      scoreStored(unread, window, scores);
+    scoreFromColumns(inColumn, window, scores);
+    if (onlyStored.length() > 0) {
+      scoreStored(onlyStored, window, scores);
+    }
+  }
+
+  private void scoreFromColumns(IntsRefBuilder places, List<Hit> window, List<Score> scores) {
+    PrefetchBatch prefetch = new PrefetchBatch();
+    BytesRefBuilder tokens = new BytesRefBuilder();
+    for (int from = 0; from < places.length(); from += GROUP) {
+      context.check();
+      int to = Math.min(places.length(), from + GROUP);
+      for (int i = from; i < to; i++) {
+        Hit hit = window.get(places.intAt(i));
+        hit.segment().headlines().addStart(hit.doc(), prefetch);
+      }
+      prefetch.fetch();
+      for (int i = from; i < to; i++) {
+        Hit hit = window.get(places.intAt(i));
+        hit.segment().headlines().addTokens(hit.doc(), prefetch);
+      }
+      prefetch.fetch();
+      for (int i = from; i < to; i++) {
+        Hit hit = window.get(places.intAt(i));
+        hit.segment().headlines().get(hit.doc(), tokens);
+        matcher.score(tokens, scores.get(places.intAt(i)));
+      }
     }
   }
 
   private void scoreStored(IntsRefBuilder places, List<Hit> window, List<Score> scores) {
-    List<Field> headline = view.schema().fields().stream().filter(Field::headline).toList();
-    StoredText text = new StoredText();
-    PackedTokens tokens = new PackedTokens();
+    StoredHeadline headline = new StoredHeadline(view.schema());
     ListingReader listings = new ListingReader();
     for (int i = 0; i < places.length(); i++) {
       Hit hit = window.get(places.intAt(i));
@@ -55,13 +66,7 @@ final class HeadlineScorer {
     }
     for (int i = 0; listings.next(); i++) {
       context.check();
-      tokens.read(listings.written(), headline, view.schema(), text);
-      matcher.score(tokens, scores.get(places.intAt(i)));
-      // What is read in place may prove to be damaged, and each such reader has its own serial.
-      Hit hit = window.get(places.intAt(i));
-      if (cache != null && hit.segment().bytes().isLasting() && cache.codes.encode(tokens, coded)) {
-        cache.put(hit, entry, coded);
-      }
+      matcher.score(headline.of(listings.written()), scores.get(places.intAt(i)));
     }
   }
 }

@@ -32,8 +32,7 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     if (sought.count() > 0) {
       addNearness(window, sought, query.parsed().hasMeasure(), scores);
     }
-    HeadlineMatcher matcher =
-        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), view.schema());
+    HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.matchOptions().prefix());
     if (matcher.hasWords()) {
       new HeadlineScorer(view, matcher, context).score(window, scores);
     }
