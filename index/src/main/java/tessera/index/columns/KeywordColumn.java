@@ -6,7 +6,6 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
-import tessera.index.io.HashIndex;
 import tessera.index.io.Packed;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.io.Varints;
@@ -160,30 +159,9 @@ public final class KeywordColumn {
   }
 
   /** The ordinal of one of this field's terms, or -1 if the segment lacks it. */
-  public int ordinalOf(Term term, BytesRefBuilder scratch) {
-    HashIndex index = dictionary.index();
-    if (HashIndex.isCrowded(index.bucket(term.hash()))) {
-      return ordinalIn(dictionary.blockByOrder(term.key()), term, scratch);
-    }
-    int ordinal = -1;
-    for (int slot = HashIndex.NONE;
-        ordinal < 0 && (slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE; ) {
-      ordinal = ordinalIn(index.place(slot), term, scratch);
-    }
-    return ordinal;
-  }
-
-  private int ordinalIn(int block, Term term, BytesRefBuilder scratch) {
-    BytesRef key = new BytesRef(term.key());
-    TermDictionary.Cursor cursor = dictionary.cursor();
-    cursor.moveBefore(block);
-    for (int i = 0; i < TermDictionary.BLOCK_TERMS && cursor.next(); i++) {
-      cursor.updateKey(scratch);
-      if (scratch.get().bytesEquals(key)) {
-        return (block << TermDictionary.BLOCK_SHIFT) + i - firstTerm;
-      }
-    }
-    return -1;
+  public int ordinalOf(Term term) {
+    int number = dictionary.numberOf(term);
+    return number < 0 ? -1 : number - firstTerm;
   }
 
   /** How many of this field's terms sort before a key of the same field. */

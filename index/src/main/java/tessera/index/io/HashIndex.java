@@ -7,7 +7,8 @@ import org.apache.lucene.util.IntroSorter;
 import org.apache.lucene.util.StringHelper;
 
 /**
- * Narrows a key's hash to the few places where the key may be. It serves ids and terms alike.
+ * Narrows a key's hash to the few places where the key may be. It serves ids, and the terms of
+ * formats 4 and 5.
  *
  * <p>The top of a hash picks a bucket and its low byte is a fingerprint. Buckets have no spare
  * slots, and the fingerprints stand apart from the places, so a miss reads a little over one byte
@@ -132,16 +133,6 @@ public final class HashIndex {
   /** Where {@link #bucket} reads. */
   public long bucketOffset(int hash) {
     return starts.offsetOf(bucketOf(hash, bucketCount));
-  }
-
-  /** Where {@link #likelySlot} reads. */
-  public long fingerprintsOffset(long bucket) {
-    return fingerprintsOffset + (int) bucket;
-  }
-
-  /** Where {@link #place} reads. */
-  public long placeOffset(int slot) {
-    return places.offsetOf(slot);
   }
 
   public void addPlace(int slot, PrefetchBatch prefetch) {

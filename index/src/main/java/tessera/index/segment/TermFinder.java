@@ -5,18 +5,18 @@ import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.BlockBatch;
-import tessera.index.io.HashIndex;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.postings.Postings;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
+import tessera.index.terms.TermIndex;
 import tessera.index.terms.TermLocation;
 
 /**
  * Looks up several terms in several segments. One thread uses it, briefly.
  *
  * <p>What the {@link TermCache} lacks is a chain of cache misses, each of which gives the address
- * of the next: bucket, fingerprints, place, block start, block. It takes one link of every chain at
+ * of the next: bucket, block start, block. It takes one link of every chain at
  * a time, and fetches those lines together as {@link PrefetchBatch} would.
  */
 public final class TermFinder {
@@ -24,6 +24,9 @@ public final class TermFinder {
 
   /** Most blocks end within this, and a term is halfway through its own on average. */
   private static final int BLOCK_BYTES = 96;
+
+  /** About that of a bucket, whose first eight bytes settle most look-ups. */
+  private static final int BUCKET_BYTES = 20;
 
   private static final int KEPT_CHAINS = 1024;
 
@@ -209,8 +212,8 @@ public final class TermFinder {
   /** Passes over the segments that lack a term if {@code needsAll} is 1, and none if it is 0. */
   private void follow(int needsAll) {
     long news = termsWithNews();
-    findSlots(needsAll);
-    findBlocks();
+    findBlocks(needsAll);
+    findEntries();
     for (int i = 0; i < chainCount; i++) {
       long location = dictionaries[segmentOf[i]].locate(terms[termOf[i]], (int) held[i]);
       locations[segmentOf[i] * terms.length + termOf[i]] = location;
@@ -271,21 +274,15 @@ public final class TermFinder {
     return news;
   }
 
-  /** Has no branch on what it finds, since a processor could not predict one. */
-  private void findSlots(int needsAll) {
+  private void findBlocks(int needsAll) {
     for (int i = 0; i < chainCount; i++) {
-      offsets[i] = indexOf(i).bucketOffset(terms[termOf[i]].hash());
+      offsets[i] = indexOf(i).homeOffset(terms[termOf[i]].hash());
     }
-    fetch(Long.BYTES);
+    fetch(BUCKET_BYTES);
     for (int i = 0; i < chainCount; i++) {
-      held[i] = indexOf(i).bucket(terms[termOf[i]].hash());
-      offsets[i] = indexOf(i).fingerprintsOffset(held[i]);
-    }
-    fetch(2 * Long.BYTES);
-    for (int i = 0; i < chainCount; i++) {
-      int slot = indexOf(i).likelySlot(terms[termOf[i]].hash(), held[i]);
-      int isAbsent = slot >>> (Integer.SIZE - 1);
-      held[i] = slot;
+      int block = indexOf(i).likelyBlock(terms[termOf[i]].hash());
+      int isAbsent = block >>> (Integer.SIZE - 1);
+      held[i] = block;
       locations[segmentOf[i] * terms.length + termOf[i]] = isAbsent * TermLocation.ABSENT;
       lacks[segmentOf[i]] |= isAbsent;
     }
@@ -300,13 +297,8 @@ public final class TermFinder {
     chainCount = kept;
   }
 
-  private void findBlocks() {
+  private void findEntries() {
     for (int i = 0; i < chainCount; i++) {
-      offsets[i] = indexOf(i).placeOffset((int) held[i]);
-    }
-    fetch(Long.BYTES);
-    for (int i = 0; i < chainCount; i++) {
-      held[i] = indexOf(i).place((int) held[i]);
       offsets[i] = dictionaries[segmentOf[i]].blockStartOffset((int) held[i]);
     }
     fetch(Long.BYTES);
@@ -331,7 +323,7 @@ public final class TermFinder {
     PrefetchBatch.keep(sum);
   }
 
-  private HashIndex indexOf(int chain) {
+  private TermIndex indexOf(int chain) {
     return dictionaries[segmentOf[chain]].index();
   }
 }

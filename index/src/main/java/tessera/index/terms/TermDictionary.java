@@ -28,14 +28,17 @@ public final class TermDictionary {
   private final int termCount;
   private final long blocksOffset;
   private final Packed blockStarts;
-  private final HashIndex index;
+  private final TermIndex index;
 
   public TermDictionary(Varints.Reader contents, ListContext context) {
     this.context = context;
     termCount = contents.nextInt();
     blocksOffset = contents.nextLong();
     blockStarts = Packed.open(contents);
-    index = new HashIndex(contents);
+    index =
+        contents.bytes().version() < FlatTermIndex.FIRST_FORMAT
+            ? new LegacyTermIndex(new HashIndex(contents))
+            : new FlatTermIndex(contents);
   }
 
   public @Nullable Postings postings(Term term) {
@@ -46,6 +49,12 @@ public final class TermDictionary {
   public long locate(Term term, int likelyBlock) {
     Cursor cursor = new Cursor(likelyBlock);
     return cursor.seekInBlock(term) ? cursor.location() : locate(term);
+  }
+
+  /** How many terms sort before this one, or -1 if it is absent. */
+  public int numberOf(Term term) {
+    Cursor cursor = new Cursor(0);
+    return cursor.seek(term) ? cursor.number : -1;
   }
 
   /** Replaces the builder's content with the key of the term with this number. */
@@ -86,7 +95,7 @@ public final class TermDictionary {
     return context;
   }
 
-  public HashIndex index() {
+  public TermIndex index() {
     return index;
   }
 
@@ -131,18 +140,8 @@ public final class TermDictionary {
   }
 
   private long locate(Term term) {
-    if (HashIndex.isCrowded(index.bucket(term.hash()))) {
-      Cursor cursor = new Cursor(blockByOrder(term.key()));
-      return cursor.seekInBlock(term) ? cursor.location() : TermLocation.ABSENT;
-    }
-    int slot = HashIndex.NONE;
-    while ((slot = index.nextSlot(term.hash(), slot)) != HashIndex.NONE) {
-      Cursor cursor = new Cursor(index.place(slot));
-      if (cursor.seekInBlock(term)) {
-        return cursor.location();
-      }
-    }
-    return TermLocation.ABSENT;
+    Cursor cursor = new Cursor(0);
+    return cursor.seek(term) ? cursor.location() : TermLocation.ABSENT;
   }
 
   /** Steps through the entries, decoding no more of each than it must to find the next. */
@@ -241,6 +240,18 @@ public final class TermDictionary {
       long location = TermLocation.of(tag, reader);
       reader.seek(end);
       return location;
+    }
+
+    private boolean seek(Term term) {
+      int block = index.firstBlock(term.hash(), each -> seekIn(each, term));
+      return block == TermIndex.CROWDED
+          ? seekIn(blockByOrder(term.key()), term)
+          : block != TermIndex.NONE;
+    }
+
+    private boolean seekIn(int block, Term term) {
+      moveBefore(block);
+      return seekInBlock(term);
     }
 
     /**

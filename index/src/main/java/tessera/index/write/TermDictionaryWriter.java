@@ -21,6 +21,7 @@ import tessera.index.io.ShortBytes;
 import tessera.index.io.Varints;
 import tessera.index.postings.InlinePostings;
 import tessera.index.postings.PostingList;
+import tessera.index.terms.FlatTermIndex;
 import tessera.index.terms.Term;
 
 /**
@@ -28,7 +29,7 @@ import tessera.index.terms.Term;
  *
  * <pre>
  * section   the blocks; {@link Packed} start of each, and the end of the last;
- *           {@link HashIndex} from a key to its block
+ *           {@link FlatTermIndex} from a key to its block, or before format 6 a {@link HashIndex}
  * contents  term count, offset of the blocks, the starts' own, the index's own
  *
  * entry     u8 shared * 16 + rest: bytes in common with the key before in the block, and bytes that
@@ -120,7 +121,11 @@ final class TermDictionaryWriter {
     out.describe(out.offset());
     blocks.writeBytesTo(out);
     Packed.write(out, (int) blockStarts.longCount(), blocks.sizeBytes(), blockStarts::longAt);
-    new HashIndex.Writer(hashes, scratch).write(out, BLOCK_SHIFT);
+    if (out.version() < FlatTermIndex.FIRST_FORMAT) {
+      new HashIndex.Writer(hashes, scratch).write(out, BLOCK_SHIFT);
+    } else {
+      FlatTermIndex.write(out, hashes, scratch);
+    }
   }
 
   private int sharedWithPrevious(BytesRef key) {

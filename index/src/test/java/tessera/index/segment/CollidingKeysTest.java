@@ -15,9 +15,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.io.HashIndex;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
@@ -41,9 +42,10 @@ class CollidingKeysTest {
   private static final int C3 = 0xE6546B64;
   private static final int SEED = 0x7E55E7A;
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {5, Segment.FORMAT})
   @Timeout(value = 90, threadMode = ThreadMode.SEPARATE_THREAD)
-  void areWrittenAndFoundAsQuicklyAsAny() {
+  void areWrittenAndFoundAsQuicklyAsAny(int format) {
     List<String> ids = colliding("", SEED);
     int firstBlock = SELLER.ordinal() | blockOf("\0aaa");
     List<String> sellers = colliding("aaa", step(SEED, firstBlock));
@@ -59,7 +61,7 @@ class CollidingKeysTest {
       documents.add(Document.of(put.listing(), SCHEMA));
     }
 
-    byte[] bytes = SegmentBuilder.build(documents, SCHEMA, Segment.FORMAT);
+    byte[] bytes = SegmentBuilder.build(documents, SCHEMA, format);
     MemorySegment memory =
         Arena.ofAuto().allocate(bytes.length).copyFrom(MemorySegment.ofArray(bytes));
     Segment segment = Segment.open("colliding", memory, SCHEMA);
@@ -67,12 +69,12 @@ class CollidingKeysTest {
     BytesRefBuilder found = new BytesRefBuilder();
     assertThat(segment.find(ids.getFirst().getBytes(UTF_8))).isEqualTo(-1);
     assertThat(segment.dictionary().postings(termOf(sellers.getFirst()))).isNull();
-    assertThat(segment.keywords(SELLER).ordinalOf(termOf(sellers.getFirst()), found)).isEqualTo(-1);
+    assertThat(segment.keywords(SELLER).ordinalOf(termOf(sellers.getFirst()))).isEqualTo(-1);
     for (int i = 1; i < ids.size(); i++) {
       segment.id(segment.find(ids.get(i).getBytes(UTF_8)), found);
       assertThat(found.get().utf8ToString()).isEqualTo(ids.get(i));
       assertThat(segment.dictionary().postings(termOf(sellers.get(i)))).isNotNull();
-      assertThat(segment.keywords(SELLER).ordinalOf(termOf(sellers.get(i)), found))
+      assertThat(segment.keywords(SELLER).ordinalOf(termOf(sellers.get(i))))
           .isEqualTo(i - 1);
     }
   }

@@ -228,7 +228,7 @@ final class SegmentModel {
     int ordinal = 0;
     for (BytesRef value : keywords.get(field).keySet()) {
       Term term = Term.keyword(field, value);
-      assertThat(column.ordinalOf(term, found)).isEqualTo(ordinal);
+      assertThat(column.ordinalOf(term)).isEqualTo(ordinal);
       column.key(ordinal++, found);
       assertThat(found.get()).isEqualTo(new BytesRef(term.key()));
     }

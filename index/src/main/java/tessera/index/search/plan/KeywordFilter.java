@@ -91,7 +91,7 @@ final class KeywordFilter implements DocFilter {
     int[] found = new int[condition.valueCount()];
     int count = 0;
     for (Term term : condition.terms()) {
-      found[count] = column.ordinalOf(term, batch.key);
+      found[count] = column.ordinalOf(term);
       count += found[count] < 0 ? 0 : 1;
     }
     return new OrdinalSet(Arrays.copyOf(found, count));
