@@ -1,7 +1,6 @@
 package tessera.index.columns;
 
 import java.util.Objects;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;

@@ -16,8 +16,8 @@ import tessera.index.terms.TermLocation;
  * Looks up several terms in several segments. One thread uses it, briefly.
  *
  * <p>What the {@link TermCache} lacks is a chain of cache misses, each of which gives the address
- * of the next: bucket, block start, block. It takes one link of every chain at
- * a time, and fetches those lines together as {@link PrefetchBatch} would.
+ * of the next: bucket, block start, block. It takes one link of every chain at a time, and fetches
+ * those lines together as {@link PrefetchBatch} would.
  */
 public final class TermFinder {
   private static final int[] NO_COLUMNS = {};

@@ -18,6 +18,8 @@ public sealed interface TermIndex permits FlatTermIndex, LegacyTermIndex {
   /** {@link #NONE} if the term is surely absent. Otherwise a block, nearly always its own. */
   int likelyBlock(int hash);
 
-  /** The first of the term's possible blocks to pass a test; or {@link #NONE} or {@link #CROWDED}. */
+  /**
+   * The first of the term's possible blocks to pass a test; or {@link #NONE} or {@link #CROWDED}.
+   */
   int firstBlock(int hash, IntPredicate test);
 }

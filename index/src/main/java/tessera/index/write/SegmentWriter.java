@@ -17,6 +17,7 @@ import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Headlines;
+import tessera.index.segment.OrderRows;
 import tessera.index.segment.Segment;
 import tessera.index.segment.StoredListings;
 import tessera.index.terms.Term;
@@ -34,6 +35,7 @@ import tessera.index.text.Analysis;
  * headlines  from format 6 on: the {@link Headlines}
  * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
+ * order      from format 6 on: the {@link OrderRows}
  * unused     contents only: an offset, at which format 4 had a section
  * words      the {@linkplain PostingsWriter lists} of words
  * keywords   for each keyword field, its lists and its {@linkplain KeywordColumnWriter column}
@@ -81,23 +83,28 @@ public final class SegmentWriter {
     OffHeapLongs starts = OffHeapLongs.allocate(size + 1L, scratch);
     out.describe(Segment.PACKED_VALUES);
     StoredListings.write(out, size, source::stored, starts);
-    writeIds(starts);
+    OffHeapLongs idHeads = OffHeapLongs.allocate(size, scratch);
+    writeIds(starts, idHeads);
     if (out.version() >= Headlines.FIRST_FORMAT) {
       Headlines.write(out, size, source::headline, starts);
     }
     writeLarge();
-    writeNumbers();
+    NumericValues ranks = writeNumbers();
+    if (out.version() >= OrderRows.FIRST_FORMAT) {
+      OrderRows.write(out, size, ranks::get, idHeads::get);
+    }
     out.describe(out.offset());
     writeTerms(new TermDictionaryWriter(new PostingsWriter(out, size), scratch));
     out.finish();
   }
 
-  private void writeIds(OffHeapLongs starts) throws IOException {
+  private void writeIds(OffHeapLongs starts, OffHeapLongs heads) throws IOException {
     OffHeapBuffer hashes = new OffHeapBuffer(scratch);
     IntFunction<BytesRef> hashedIds =
         doc -> {
           BytesRef id = source.id(doc);
           hashes.addLong(HashIndex.hash(id.bytes, id.offset, id.length));
+          heads.set(doc, OrderRows.headOf(id));
           return id;
         };
     BytesColumn.write(out, size, hashedIds, starts);
@@ -120,13 +127,15 @@ public final class SegmentWriter {
     Packed.write(out, size, any ? 1 : 0, doc -> source.isLarge(doc) ? 1 : 0);
   }
 
-  private void writeNumbers() throws IOException {
+  /** Returns the ranks. */
+  private NumericValues writeNumbers() throws IOException {
     NumericValues[] numbers = NumericValues.readAll(source, schema, scratch);
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()) {
         numbers[field.ordinal()].write(out, field.equals(schema.rank()));
       }
     }
+    return numbers[schema.rank().ordinal()];
   }
 
   private void writeTerms(TermDictionaryWriter dictionary) throws IOException {

@@ -74,8 +74,7 @@ class CollidingKeysTest {
       segment.id(segment.find(ids.get(i).getBytes(UTF_8)), found);
       assertThat(found.get().utf8ToString()).isEqualTo(ids.get(i));
       assertThat(segment.dictionary().postings(termOf(sellers.get(i)))).isNotNull();
-      assertThat(segment.keywords(SELLER).ordinalOf(termOf(sellers.get(i))))
-          .isEqualTo(i - 1);
+      assertThat(segment.keywords(SELLER).ordinalOf(termOf(sellers.get(i)))).isEqualTo(i - 1);
     }
   }
 
