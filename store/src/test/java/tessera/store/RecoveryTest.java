@@ -38,6 +38,7 @@ import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.log.LogRecord;
 import tessera.store.part.Blob;
+import tessera.store.read.Snapshot;
 import tessera.store.read.StorageReport;
 import tessera.store.repair.Repairer;
 import tessera.store.write.WriteOutcome;
@@ -618,8 +619,9 @@ class RecoveryTest {
     rig.restart();
     rig.loop.settle();
     long soundBytes = rig.store.storage().indexMemoryBytes();
+    long damaged = firstSearchedByteOf(smallest.name());
     rig.store.close();
-    flip(smallest.name(), smallest.bytes() / 2);
+    flip(smallest.name(), damaged);
     rig.open();
     rig.loop.pass(Duration.ofSeconds(5));
 
@@ -628,10 +630,22 @@ class RecoveryTest {
     assertThat(rig.store.storage().segments())
         .allMatch(segment -> segment.loaded() != segment.name().equals(smallest.name()));
 
-    flip(smallest.name(), smallest.bytes() / 2);
+    flip(smallest.name(), damaged);
     rig.loop.pass(Duration.ofSeconds(6));
     assertThat(rig.store.storage().segments()).allMatch(StorageReport.Segment::loaded);
     assertThat(rig.store.storage().indexMemoryBytes()).isEqualTo(soundBytes);
+  }
+
+  /** Loading reads it, and opening does not. */
+  private long firstSearchedByteOf(String name) {
+    try (Snapshot newest = rig.store.snapshots().newest()) {
+      return newest.index().segments().stream()
+          .map(live -> live.segment().bytes())
+          .filter(bytes -> bytes.name().equals(name))
+          .findFirst()
+          .orElseThrow()
+          .storedBytes();
+    }
   }
 
   private void flip(String name, long offset) throws IOException {
