@@ -1,5 +1,7 @@
 package tessera.fuzz;
 
+import tessera.store.manifest.FollowState;
+
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.io.ByteArrayOutputStream;
@@ -89,7 +91,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   round.number(),
                   List.of(round),
                   KeyLosses.at(3),
-                  new SourceOffsets(List.of(new SourceOffset(1, 2, 3)))),
+                  new SourceOffsets(List.of(new SourceOffset(1, 2, 3))), FollowState.NONE),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,

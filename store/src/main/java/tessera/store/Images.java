@@ -1,5 +1,7 @@
 package tessera.store;
 
+import java.util.OptionalLong;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -116,6 +118,18 @@ public final class Images {
     kept.states().stream()
         .map(SnapshotState::manifest)
         .filter(state -> state.round() == round)
+        .reduce((_, later) -> later)
+        .ifPresentOrElse(
+            state -> backUp(state, done),
+            () -> context.jobs().later(() -> done.accept(Optional.empty())));
+  }
+
+  /** The same for a follower: after a round or of the newest state, and with nothing prepared. */
+  public void forFollower(OptionalLong round, Consumer<Optional<Backup>> done) {
+    kept.states().stream()
+        .map(SnapshotState::manifest)
+        .filter(state -> state.round() == round.orElse(state.round()))
+        .filter(state -> state.prepared() == null && !state.lineage().follows())
         .reduce((_, later) -> later)
         .ifPresentOrElse(
             state -> backUp(state, done),

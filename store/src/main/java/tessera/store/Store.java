@@ -1,5 +1,8 @@
 package tessera.store;
 
+import org.jspecify.annotations.Nullable;
+import tessera.store.id.Lineage;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -147,6 +150,16 @@ public final class Store implements AutoCloseable {
     return blobs.deltas();
   }
 
+  /** The committed one. Any thread. */
+  public Lineage lineage() {
+    return current.committed().lineage();
+  }
+
+  /** The id that clients know this cluster by, and that its tokens carry. Any thread. */
+  public long historyId() {
+    return kept.historyId();
+  }
+
   /** The committed configuration, once there is one. */
   public Optional<Config> config() {
     return Optional.of(current.committed()).filter(Manifest::isReadable).map(Manifest::config);
@@ -171,16 +184,18 @@ public final class Store implements AutoCloseable {
    * @param onAppend runs after the writer has appended any further records
    */
   public StoreWriter lead(Config initial, boolean forced, Runnable onAppend) {
-    return lead(initial, List.of(), forced, List::of, onAppend);
+    return lead(initial, List.of(), forced, null, List::of, onAppend);
   }
 
   /**
    * The same in a cluster that has these ancestors, which it logs unless the log has them.
    *
+   * @param recorded what the coordinators know of a cluster that has, or has had, a source. A log
+   *     that is before it begins to copy.
    * @param builders none, unless this is the primary's group of several partitions
    */
   public StoreWriter lead(
-      Config initial, List<Long> ancestors, boolean forced, Builders builders, Runnable onAppend) {
+      Config initial, List<Long> ancestors, boolean forced, @Nullable Lineage recorded, Builders builders, Runnable onAppend) {
     current.requireNoWriter();
     SeqJump ifForced = identity.groupId().isPartitioned() ? SeqJump.BY_ROUND : SeqJump.BY_EPOCH;
     SeqJump jump = forced ? ifForced : SeqJump.NONE;
@@ -195,10 +210,11 @@ public final class Store implements AutoCloseable {
                     initial,
                     ancestors,
                     jump,
+ recorded,
                     onAppend));
     LogWriter writer =
         identity.groupId().ordersWrites()
-            ? new EpochWriter(context, tail, kept, blobs, identity.clusterId(), builders)
+            ? new EpochWriter(context, tail, kept, blobs, identity.clusterId(), identity.groupId(), builders)
             : new PartitionWriter(context, tail, kept, blobs, identity.groupId());
     current.leadWith(writer);
     return writer;
@@ -223,6 +239,7 @@ public final class Store implements AutoCloseable {
             config,
             ancestors,
             SeqJump.NONE,
+ null,
             () -> {});
     if (parent.isEmpty()) {
       tail.append(new Edit.Ancestors(List.of()), List.of());

@@ -1,5 +1,9 @@
 package tessera.store;
 
+import tessera.store.id.StreamPosition;
+import tessera.store.follow.Export;
+import tessera.store.manifest.FollowState;
+
 import java.util.Optional;
 import tessera.index.io.CorruptDataException;
 import tessera.store.blob.BlobStore;
@@ -72,6 +76,30 @@ public final class StoreLog {
         && epochAt(record.position()).equals(record.epoch());
   }
 
+  /** In a follower: how far the committed state has come in its source's log. Any thread. */
+  public Optional<StreamPosition> copied() {
+    return Optional.ofNullable(current.committed().log().following().copied());
+  }
+
+  /** What this node can do for a follower that has come so far. */
+  public Export export(StreamPosition asked) {
+    FollowState own = current.committed().log().following();
+    long timeline = own.lineage().timeline();
+    if (own.lineage().follows() || asked.timeline() > timeline) {
+      return new Export.NotYet();
+    }
+    boolean isFromTheFence = asked.timeline() == timeline - 1 && asked.after().equals(own.fence());
+    LogId after = isFromTheFence ? own.beforeTake() : asked.after();
+    if (asked.timeline() < timeline && !isFromTheFence) {
+      return new Export.Gone();
+    } else if (after.compareTo(committed()) > 0) {
+      return new Export.NotYet();
+    }
+    return contains(after) && !retainedAfter().isAfter(after.position())
+        ? new Export.After(after)
+        : new Export.Gone();
+  }
+
   /** The epoch of any record up to the last, retained or not. */
   public Epoch epochAt(LogPosition position) {
     return current.manifestLog().epochAt(position);
@@ -95,7 +123,7 @@ public final class StoreLog {
    */
   public void requireRoomUnderQuota(LogRecord record) {
     if (context.space().hasQuota()
-        && (record.edit() instanceof Edit.Commit || record.edit() instanceof Edit.Prepare)
+        && (record.edit().unwrapped() instanceof Edit.Commit || record.edit() instanceof Edit.Prepare)
         && !current.manifestLog().fits(record.edit())) {
       context.space().refused();
       throw new DiskFullException("the log");
@@ -137,7 +165,7 @@ public final class StoreLog {
    * @return false if there is no such part, and {@code done} will not run
    */
   public boolean prepare(LogRecord record, Runnable done) {
-    return record.edit() instanceof Edit.Merge merge
+    return record.edit().unwrapped() instanceof Edit.Merge merge
         && !record.needs().isEmpty()
         && blobs.applyAhead(record.needs().getFirst(), merge.changes(), done);
   }

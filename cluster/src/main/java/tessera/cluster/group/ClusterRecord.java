@@ -1,5 +1,7 @@
 package tessera.cluster.group;
 
+import tessera.store.id.Lineage;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +63,11 @@ public record ClusterRecord(
   public boolean awaitsAlignment(Epoch lastRoundEpoch) {
     ClusterOrigin.Founding founding = origin == null ? null : origin.founding();
     return founding != null && founding.epoch().isAfter(lastRoundEpoch);
+  }
+
+  /** What a log begins as that is new, or has lost the release of a fence. */
+  public @Nullable Lineage asFollower() {
+    return source == null ? null : Lineage.copying(source.clusterId(), 0);
   }
 
   public List<Long> ancestors() {

@@ -144,7 +144,7 @@ final class BuilderLink implements Builders.Builder {
       entries.add(
           isKnown ? new Proposal.Entry(entry.batchId(), null, entry.supposedRefused()) : entry);
     }
-    return new Proposal(whole.attempt(), whole.round(), whole.prepares(), entries);
+    return new Proposal(whole.attempt(), whole.round(), whole.prepares(), entries, whole.copy());
   }
 
   @Override

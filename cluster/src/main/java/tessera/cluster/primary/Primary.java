@@ -124,6 +124,7 @@ public final class Primary implements RoleState {
             initial.withFormats(initial.formats().min(self.reads().newest())),
             claim.record().ancestorsAtOpening(),
             forced || roster.wasClaimedInDoubt(),
+            claim.record().asFollower(),
             builders,
             this::onAppend);
     this.voter =

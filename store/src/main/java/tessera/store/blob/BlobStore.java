@@ -1,5 +1,7 @@
 package tessera.store.blob;
 
+import tessera.store.id.Lineage;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,6 +62,7 @@ public final class BlobStore implements Blobs {
 
   private Map<Blob, Extent> lent = Map.of();
   private LogId committed = LogId.START;
+  private Lineage.Role role = Lineage.Role.OPEN;
   private long progressNanos;
 
   /** {@code committedParts} gives those of the newest state, from which deltas may copy. */
@@ -165,6 +168,11 @@ public final class BlobStore implements Blobs {
         .forEach(PreparedJournals::advance);
   }
 
+  /** Keeps a spare blob as long as if it had just arrived. */
+  public void renew(Blob blob) {
+    Optional.ofNullable(find(blob)).ifPresent(own -> own.since = now());
+  }
+
   /** Where a held blob is. */
   public Extent locate(Blob blob) {
     return require(blob).extent;
@@ -262,7 +270,8 @@ public final class BlobStore implements Blobs {
   }
 
   /** Tells it how far the log has been applied, by which it judges spare blobs. */
-  public void advanceTo(LogId newlyCommitted) {
+  public void advanceTo(LogId newlyCommitted, Lineage.Role newRole) {
+    role = newRole;
     committed = newlyCommitted;
     uncommitted.headMap(newlyCommitted.position(), true).clear();
   }
@@ -326,10 +335,11 @@ public final class BlobStore implements Blobs {
    */
   private boolean isAbandoned(Blob blob, Moment since) {
     long now = context.jobs().nanos();
-    if (!committed.position().isAfter(since.committed.position())) {
+    if (role == Lineage.Role.COPYING || !committed.position().isAfter(since.committed.position())) {
       return now - Math.max(progressNanos, since.nanos) > SPARE_LIFETIME.toNanos();
     }
-    return committed.epoch().isAfter(idOf(blob).epoch())
+    // A follower's files are named by the epochs of its source.
+    return (role != Lineage.Role.FOLLOWING && committed.epoch().isAfter(idOf(blob).epoch()))
         || now - since.nanos > SPARE_LIFETIME.toNanos();
   }
 
@@ -413,7 +423,7 @@ public final class BlobStore implements Blobs {
   private static final class Held {
     final Blob blob;
     final Extent extent;
-    final Moment since;
+    Moment since;
     final @Nullable CatchUpRound round;
     @Nullable PreparedJournals preparedJournals;
     boolean claimed;

@@ -1,5 +1,8 @@
 package tessera.store.checkpoint;
 
+import tessera.store.manifest.FollowState;
+import tessera.store.segment.SegmentJournals;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -64,6 +67,7 @@ import tessera.store.segment.StoredSegment;
  *           has:i8 GROUP? ancestor...? term...     has: 1 for the GROUP, and 2 for ancestors
  *           (number (epoch firstSeq)... round...)?         has: 4; the rounds that are not trimmed
  *                                                          has: 64; each followed by keys:bytes
+ *           (following logId...)?                          has: 1024; with the log's own terms
  *           (PREPARE placed*)?                             has: 8; one placed for each of its parts
  *           keysLostAtMillis?                              has: 16; in log format 5
  *           (atMillis sharedBeforeMillis epoch)...?        has: 32; the same from log format 6
@@ -92,6 +96,7 @@ public final class CheckpointCodec {
   private static final int HAS_KEY_LOSSES = 32;
   private static final int HAS_KEYS_OF_ROUNDS = 64;
   private static final int HAS_OFFSETS = 128;
+  private static final int HAS_FOLLOWING = 1024;
   private static final long BLOCK_BYTES = 1 << 16;
 
   /** So much of a segment's patches is on the heap at a time. */
@@ -105,6 +110,10 @@ public final class CheckpointCodec {
     Extent inOwnFile(Part part);
 
     Extent inLog(Part part, String logFile, long offset);
+
+    default @Nullable SegmentJournals loadedJournals(Part part) {
+      return null;
+    }
   }
 
   /** Who a checkpoint is for. */
@@ -127,7 +136,7 @@ public final class CheckpointCodec {
 
   /** All that comes before a file's first part. */
   private record Outline(
-      Head head, EpochHistory history, CheckpointRounds rounds, Edit.@Nullable Prepare prepare) {
+      Head head, EpochHistory history, CheckpointRounds rounds, FollowState following, Edit.@Nullable Prepare prepare) {
     Manifest with(
         List<StoredSegment> segments,
         List<KeyRun> keyRuns,
@@ -147,7 +156,7 @@ public final class CheckpointCodec {
               rounds.last(),
               rounds.untrimmed(),
               keyLosses,
-              offsets),
+              offsets, following),
           head.settings,
           new IndexState(
               ofKind(PartId.Kind.SEGMENT, segments),
@@ -164,7 +173,7 @@ public final class CheckpointCodec {
       throws IOException {
     FileOutput stream = new FileOutput(file, cancelled);
     DataOutput out = new OutputStreamDataOutput(stream);
-    writeId(out, manifest.id());
+    manifest.id().write(out);
     out.writeVLong(manifest.seq());
     out.writeVLong(manifest.turnoverBytes());
     out.writeVLong(manifest.servedMillis());
@@ -178,6 +187,7 @@ public final class CheckpointCodec {
     int lossesKind = kindOfKeyLosses(manifest);
     SourceOffsets offsets = manifest.log().offsets();
     CheckpointRounds rounds = CheckpointRounds.of(manifest.log());
+    List<LogId> ownTerms = manifest.history().ownTerms();
     boolean hasRounds = !rounds.equals(CheckpointRounds.NONE);
     out.writeVInt(
         (manifest.group().isPresent() ? HAS_GROUP : 0)
@@ -186,6 +196,7 @@ public final class CheckpointCodec {
             | (rounds.hasKeys() ? HAS_KEYS_OF_ROUNDS : 0)
             | (prepared == null ? 0 : HAS_PREPARED)
             | lossesKind
+            | (ownTerms == null ? 0 : HAS_FOLLOWING)
             | (offsets.all().isEmpty() ? 0 : HAS_OFFSETS));
     if (manifest.group().isPresent()) {
       EditCodec.write(out, manifest.group().get());
@@ -196,6 +207,10 @@ public final class CheckpointCodec {
     writeHistory(out, manifest.history());
     if (hasRounds) {
       rounds.write(out);
+    }
+    if (ownTerms != null) {
+      manifest.log().following().write(out);
+      HistoryCodec.writeOwnTerms(out, ownTerms);
     }
     if (prepared != null) {
       EditCodec.write(out, prepared.edit());
@@ -250,8 +265,29 @@ public final class CheckpointCodec {
   /** The same for an image, which places no part in a log. */
   public static Manifest readImage(
       MemorySegment body, Function<Part, Extent> places, LostParts lostParts) {
+    return readImage(body, places, _ -> null, lostParts);
+  }
+
+  /** See {@link tessera.store.manifest.ImageReader}. */
+  public static Manifest readCopied(Extent checkpoint, Function<Part, Extent> places, Function<Part, @Nullable SegmentJournals> journals, LostParts leftOut) {
+    return readImage(bodyOf(checkpoint), places, journals, leftOut);
+  }
+
+  /** As {@link #verify}, or throws {@link CorruptDataException}. */
+  public static MemorySegment bodyOf(Extent checkpoint) {
+    return verify(checkpoint.file())
+        .orElseThrow(() -> new CorruptDataException(checkpoint.file().name(), "wrong checksum"))
+        .bytes();
+  }
+
+  private static Manifest readImage(MemorySegment body, Function<Part, Extent> places, Function<Part, @Nullable SegmentJournals> journals, LostParts lostParts) {
     Locator locator =
         new Locator() {
+          @Override
+          public @Nullable SegmentJournals loadedJournals(Part part) {
+            return journals.apply(part);
+          }
+
           @Override
           public Extent inOwnFile(Part part) {
             return places.apply(part);
@@ -280,7 +316,7 @@ public final class CheckpointCodec {
   /** The last record of the state in what {@link #verify} gave. */
   public static LogId idIn(MemorySegment body) {
     try {
-      return readId(new ByteBuffersDataInput(blocksOf(body)));
+      return LogId.read(new ByteBuffersDataInput(blocksOf(body)));
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }
@@ -315,14 +351,17 @@ public final class CheckpointCodec {
         (has & HAS_ROUNDS) == 0
             ? CheckpointRounds.NONE
             : CheckpointRounds.read(in, (has & HAS_KEYS_OF_ROUNDS) != 0);
-    EpochHistory history = new EpochHistory(terms, ancestors, rounds.terms());
+    boolean isShared = (has & HAS_FOLLOWING) != 0;
+    FollowState following = isShared ? FollowState.read(in) : FollowState.NONE;
+    List<LogId> ownTerms = isShared ? HistoryCodec.readOwnTerms(in) : null;
+    EpochHistory history = new EpochHistory(terms, ancestors, rounds.terms(), ownTerms);
     if ((has & HAS_PREPARED) == 0) {
-      return new Outline(head, history, rounds, null);
+      return new Outline(head, history, rounds, following, null);
     }
     if (!(EditCodec.read(in) instanceof Edit.Prepare edit)) {
       throw new IOException("a PREPARE is missing");
     }
-    return new Outline(head, history, rounds, edit);
+    return new Outline(head, history, rounds, following, edit);
   }
 
   private static Manifest read(DataInput in, Locator locator, LostParts lostParts)
@@ -338,7 +377,7 @@ public final class CheckpointCodec {
       Part part = Part.read(in);
       Optional<Extent> place = readPlace(in, part, locator, lostParts);
       if (place.isPresent()) {
-        segments.add(readSegment(in, part, place.get(), head.settings.schema()));
+        segments.add(readSegment(in, StoredSegment.open(part, place.get(), locator.loadedJournals(part), head.settings.schema())));
       } else {
         skipChanges(in);
       }
@@ -383,7 +422,7 @@ public final class CheckpointCodec {
   }
 
   private static Head readHead(DataInput in) throws IOException {
-    LogId id = readId(in);
+    LogId id = LogId.read(in);
     long seq = in.readVLong();
     long turnoverBytes = in.readVLong();
     long servedMillis = in.readVLong();
@@ -421,19 +460,10 @@ public final class CheckpointCodec {
     return segments.stream().filter(segment -> segment.id().kind() == kind).toList();
   }
 
-  private static void writeId(DataOutput out, LogId id) throws IOException {
-    out.writeVLong(id.epoch().value());
-    out.writeVLong(id.position().value());
-  }
-
-  private static LogId readId(DataInput in) throws IOException {
-    return new LogId(new Epoch(in.readVLong()), new LogPosition(in.readVLong()));
-  }
-
   private static void writeHistory(DataOutput out, EpochHistory history) throws IOException {
     out.writeVInt(history.terms().size());
     for (EpochHistory.Term term : history.terms()) {
-      writeId(out, term.start());
+      term.start().write(out);
       out.writeVLong(term.seqBefore());
       term.jump().write(out);
     }
@@ -442,7 +472,7 @@ public final class CheckpointCodec {
   private static List<EpochHistory.Term> readTerms(DataInput in) throws IOException {
     List<EpochHistory.Term> terms = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
-      terms.add(new EpochHistory.Term(readId(in), in.readVLong(), SeqJump.read(in)));
+      terms.add(new EpochHistory.Term(LogId.read(in), in.readVLong(), SeqJump.read(in)));
     }
     return List.copyOf(terms);
   }
@@ -511,9 +541,7 @@ public final class CheckpointCodec {
     }
   }
 
-  private static StoredSegment readSegment(DataInput in, Part part, Extent place, Schema schema)
-      throws IOException {
-    StoredSegment opened = StoredSegment.open(part, place, null, schema);
+  private static StoredSegment readSegment(DataInput in, StoredSegment opened) throws IOException {
     Deletes deletes = opened.live().deletes();
     int[] deleted = EditCodec.readPositions(in);
     for (int position : deleted) {
@@ -522,7 +550,7 @@ public final class CheckpointCodec {
       }
     }
     if (deletes.count() != deleted.length) {
-      throw new IOException(part.id().name() + " has deletes that the checkpoint lacks");
+      throw new IOException(opened.id().name() + " has deletes that the checkpoint lacks");
     }
     StoredSegment patched = opened.newest();
     for (boolean more = true; more; ) {

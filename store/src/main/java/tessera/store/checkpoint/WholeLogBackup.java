@@ -1,5 +1,7 @@
 package tessera.store.checkpoint;
 
+import tessera.store.manifest.ImageReader;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -168,6 +170,11 @@ public final class WholeLogBackup {
   }
 
   private final class ReopenedParts implements Replay.Parts {
+  @Override
+  public ImageReader images() {
+    return CheckpointCodec::readCopied;
+  }
+
     @Override
     public Extent locate(LogRecord record, Part part) {
       return reopen(

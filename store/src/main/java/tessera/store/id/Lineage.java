@@ -20,8 +20,11 @@ public record Lineage(
   /** Of a cluster that has never followed, and never been fenced. */
   public static final Lineage FIRST = new Lineage(Role.OPEN, 0, 0, 0, LogId.START, 0);
 
-  /** Of a new follower. */
-  public static final Lineage COPYING = FIRST.as(Role.COPYING);
+
+  /** Of a follower that has no state of this timeline yet. */
+  public static Lineage copying(long historyId, long timeline) {
+    return new Lineage(Role.COPYING, historyId, timeline, 0, LogId.START, 0);
+  }
 
   /** What a cluster does with writes. */
   public enum Role {
@@ -56,6 +59,15 @@ public record Lineage(
 
   public Lineage as(Role other) {
     return new Lineage(other, historyId, timeline, epochOffset, turn, heir);
+  }
+
+  /** With this id, unless it names one. */
+  public Lineage inHistory(long id) {
+    return new Lineage(role, historyIdOr(id), timeline, epochOffset, turn, heir);
+  }
+
+  public Lineage withoutHeir() {
+    return new Lineage(role, historyId, timeline, epochOffset, turn, 0);
   }
 
   public static Lineage read(DataInput in) throws IOException {

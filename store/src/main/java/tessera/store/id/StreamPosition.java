@@ -1,11 +1,21 @@
 package tessera.store.id;
 
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
 
 /**
  * How far a follower has come in the log of one of its source's groups.
  *
  * @param timeline the one whose owner has that log
- * @param after null before the timeline's first record, whose place only its owner knows
  */
-public record StreamPosition(long timeline, @Nullable LogId after) {}
+public record StreamPosition(long timeline, LogId after) {
+  public static StreamPosition read(DataInput in) throws IOException {
+    return new StreamPosition(in.readVLong(), LogId.read(in));
+  }
+
+  public void write(DataOutput out) throws IOException {
+    out.writeVLong(timeline);
+    after.write(out);
+  }
+}

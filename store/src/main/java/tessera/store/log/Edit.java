@@ -1,5 +1,8 @@
 package tessera.store.log;
 
+import tessera.store.id.StreamPosition;
+import tessera.store.id.Lineage;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -32,6 +35,11 @@ public sealed interface Edit {
     return 0;
   }
 
+  /** The one record of a source that it copies, or else itself. */
+  default Edit unwrapped() {
+    return this instanceof Copy copy && copy.edits.size() == 1 ? copy.edits.getFirst() : this;
+  }
+
   /**
    * Whether it adds listings or keys to the log, as opposed to steering the cluster. A change of
    * the configuration may be what frees a full disk, so its one key does not count. Nor do a {@link
@@ -42,7 +50,9 @@ public sealed interface Edit {
       case Commit _, Prepare _ -> true;
       case Merge _ -> parts().stream().anyMatch(Part::inline);
       case Decide decide -> decide.keys.isPresent() && decide.round.config() == null;
-      case Reclaim _, Configure _, Lead _, Ancestors _, Align _, Group _, Publish _, Offsets _ ->
+      case Copy copy -> copy.edits.stream().anyMatch(Edit::carriesData);
+      case DecideCopy decided -> decided.copy.carriesData();
+      case Reclaim _, Configure _, Lead _, Ancestors _, Align _, Group _, Publish _, Offsets _, Turn _, Adopt _ ->
           false;
     };
   }
@@ -214,6 +224,44 @@ public sealed interface Edit {
     }
   }
 
+  /** Changes the lineage of a cluster with one partition, or of a new follower's group. */
+  record Turn(Lineage next) implements Edit {
+    @Override
+    public int logFormat() {
+      return Formats.SIXTH_LOG;
+    }
+  }
+
+  /**
+   * In a follower: applies records of its source, in order. A {@link Lead} comes alone.
+   *
+   * @param through the last of them, or a later one if those between need no copy
+   */
+  record Copy(StreamPosition through, List<Edit> edits) implements Edit {
+    @Override
+    public List<Part> parts() {
+      return edits.stream().flatMap(edit -> edit.parts().stream()).toList();
+    }
+
+    @Override
+    public long patchBytes() {
+      return edits.stream().mapToLong(Edit::patchBytes).sum();
+    }
+
+    @Override
+    public int logFormat() {
+      return Formats.SIXTH_LOG;
+    }
+  }
+
+  /** Within a {@link Copy}: replaces the state by an image of the source's. No part is inline. */
+  record Adopt(Part checkpoint, List<Part> files) implements Edit {
+    @Override
+    public List<Part> parts() {
+      return Stream.concat(files.stream(), Stream.of(checkpoint)).toList();
+    }
+  }
+
   /** A step of a write across partitions. */
   sealed interface OfRound extends Edit {
     int LOG_FORMAT = 4;
@@ -227,13 +275,18 @@ public sealed interface Edit {
   /** A round's last step, in either kind of group. */
   sealed interface EndsRound extends OfRound {
     Round round();
+
+    @Override
+    default int logFormat() {
+      return round().mark() == null ? LOG_FORMAT : Formats.SIXTH_LOG;
+    }
   }
 
   /**
    * In a partition: holds a commit back until its round is published, and applies nothing. It
    * replaces any earlier attempt at that round.
    *
-   * @param commit holds the encoded {@link Commit}, whose seqs and time mean nothing. Being a part
+   * @param commit holds the encoded {@link Commit}, whose seqs and time mean nothing, or in a follower a {@link Copy}. Being a part
    *     keeps it off the heap, in all the old states that have it.
    * @param segments those of that commit
    */
@@ -263,7 +316,7 @@ public sealed interface Edit {
 
     @Override
     public int logFormat() {
-      return keys.isPresent() ? Formats.SIXTH_LOG : LOG_FORMAT;
+      return keys.isPresent() ? Formats.SIXTH_LOG : EndsRound.super.logFormat();
     }
   }
 
@@ -277,6 +330,14 @@ public sealed interface Edit {
     @Override
     public List<Part> parts() {
       return keys.stream().toList();
+    }
+  }
+
+  /** In a follower's primary's group: decides a round, and applies this group's own copy in it. */
+  record DecideCopy(Round round, Copy copy, long trimmedThrough) implements EndsRound {
+    @Override
+    public List<Part> parts() {
+      return copy.parts();
     }
   }
 }

@@ -1,5 +1,9 @@
 package tessera.store.log;
 
+import tessera.store.round.RoundMark;
+import tessera.store.id.StreamPosition;
+import tessera.store.id.Lineage;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -57,10 +61,14 @@ import tessera.store.round.SharedState;
  * PUBLISH = 21 round appliesPrepared:i8 keys:part                      if it has keys
  * ROUND   = 13 round keys:part? trimmedThrough
  * OFFSETS = 22 (log offset leaderEpoch)...
+ * TURN    = 23 lineage
+ * COPY    = 24 timeline logId (edit | ADOPT)...
+ * ROUND   = 25 round COPY trimmedThrough                               in a follower
+ * ADOPT   = 26 checkpoint:part part...
  * ALIGN   = 15 number seq servedMillis (epoch seqBefore openingSeq)...
  *             (epoch firstSeq)... (clusterId:i64 lastSeq)... CONFIG
  *
- * round     = number attempt firstSeq lastSeq servedMillis partition... CONFIG?
+ * round     = number attempt firstSeq lastSeq servedMillis partition... has:i8 CONFIG? mark?
  * attempt   = epoch number
  * part      = partId length crc32c:i32 inline:i8
  * partId    = kind:i8 epoch number
@@ -86,6 +94,12 @@ public final class EditCodec {
   private static final byte EPOCH_SHARING_KEYS = 20;
   private static final byte PUBLISH_WITH_KEYS = 21;
   private static final byte OFFSETS = 22;
+  private static final byte TURN = 23;
+  private static final byte COPY = 24;
+  private static final byte ROUND_OF_COPY = 25;
+  private static final byte ADOPT = 26;
+  private static final int HAS_CONFIG = 1;
+  private static final int HAS_MARK = 2;
   private static final byte CONFIG_BY_NAME = 16;
 
   private static final List<VersionFloor.Unit> UNITS = List.of(VersionFloor.Unit.values());
@@ -131,6 +145,25 @@ public final class EditCodec {
         out.writeByte(OFFSETS);
         reached.write(out);
       }
+      case Edit.Turn(Lineage next) -> {
+        out.writeByte(TURN);
+        next.write(out);
+      }
+      case Edit.Copy copy -> {
+        out.writeByte(COPY);
+        writeCopy(out, copy);
+      }
+      case Edit.DecideCopy(Round round, Edit.Copy copy, long trimmedThrough) -> {
+        out.writeByte(ROUND_OF_COPY);
+        writeRound(out, round);
+        writeCopy(out, copy);
+        out.writeVLong(trimmedThrough);
+      }
+      case Edit.Adopt(Part checkpoint, List<Part> files) -> {
+        out.writeByte(ADOPT);
+        checkpoint.write(out);
+        writeParts(out, files);
+      }
       case Edit.Align(SharedState state) -> writeAlign(out, state);
       case Edit.Prepare prepare -> writePrepare(out, prepare);
       case Edit.Publish(Round round, boolean appliesPrepared, Optional<Part> keys) -> {
@@ -153,6 +186,34 @@ public final class EditCodec {
   public static Edit read(DataInput in) throws IOException {
     byte type = in.readByte();
     return switch (type) {
+      case COPY -> readCopy(in);
+      case ROUND_OF_COPY -> new Edit.DecideCopy(readRound(in), readCopy(in), in.readVLong());
+      default -> readOriginal(in, type);
+    };
+  }
+
+  private static void writeCopy(DataOutput out, Edit.Copy copy) throws IOException {
+    copy.through().write(out);
+    out.writeVInt(copy.edits().size());
+    for (Edit edit : copy.edits()) {
+      write(out, edit);
+    }
+  }
+
+  private static Edit.Copy readCopy(DataInput in) throws IOException {
+    StreamPosition through = StreamPosition.read(in);
+    List<Edit> edits = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      byte type = in.readByte();
+      edits.add(
+          type == ADOPT ? new Edit.Adopt(Part.read(in), readParts(in)) : readOriginal(in, type));
+    }
+    return new Edit.Copy(through, edits);
+  }
+
+  private static Edit readOriginal(DataInput in, byte type) throws IOException {
+    return switch (type) {
+      case TURN -> new Edit.Turn(Lineage.read(in));
       case COMMIT -> readCommit(in);
       case MERGE, MERGE_WITH_ROUNDS -> readMerge(in, type == MERGE_WITH_ROUNDS);
       case RECLAIM -> new Edit.Reclaim(new LogPosition(in.readVLong()), in.readVLong());
@@ -209,9 +270,13 @@ public final class EditCodec {
       out.writeVInt(partition);
     }
     Config config = round.config();
-    out.writeByte((byte) (config == null ? 0 : 1));
+    RoundMark mark = round.mark();
+    out.writeByte((byte) ((config == null ? 0 : HAS_CONFIG) | (mark == null ? 0 : HAS_MARK)));
     if (config != null) {
       writeConfig(out, config);
+    }
+    if (mark != null) {
+      mark.write(out);
     }
   }
 
@@ -225,9 +290,11 @@ public final class EditCodec {
     for (int left = in.readVInt(); left > 0; left--) {
       prepared.add(in.readVInt());
     }
-    Config config = in.readByte() == 0 ? null : readConfig(in, in.readByte());
+    byte has = in.readByte();
+    Config config = (has & HAS_CONFIG) == 0 ? null : readConfig(in, in.readByte());
+    RoundMark mark = (has & HAS_MARK) == 0 ? null : RoundMark.read(in);
     return new Round(
-        number, attempt, firstSeq, lastSeq, servedMillis, List.copyOf(prepared), config);
+        number, attempt, firstSeq, lastSeq, servedMillis, List.copyOf(prepared), config, null, mark);
   }
 
   private static void writeAttempt(DataOutput out, Attempt attempt) throws IOException {

@@ -1,5 +1,7 @@
 package tessera.store.log;
 
+import tessera.store.id.LogId;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,5 +64,20 @@ public final class HistoryCodec {
       terms.add(new RoundTerm(new Epoch(in.readVLong()), in.readVLong()));
     }
     return List.copyOf(terms);
+  }
+
+  public static void writeOwnTerms(DataOutput out, List<LogId> starts) throws IOException {
+    out.writeVInt(starts.size());
+    for (LogId start : starts) {
+      start.write(out);
+    }
+  }
+
+  public static List<LogId> readOwnTerms(DataInput in) throws IOException {
+    List<LogId> starts = new ArrayList<>();
+    for (int left = in.readVInt(); left > 0; left--) {
+      starts.add(LogId.read(in));
+    }
+    return List.copyOf(starts);
   }
 }

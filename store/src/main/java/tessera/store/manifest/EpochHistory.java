@@ -1,5 +1,8 @@
 package tessera.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,10 +26,16 @@ import tessera.store.round.SharedState;
  *
  * @param roundTerms in a partitioned cluster, the primaries that logged its rounds. Seqs belong to
  *     these, so that all groups agree, and only records belong to the group's own terms.
+ * @param ownTerms once it shares its history with another cluster, the first records of this log's epochs. The {@code terms} are then those of the seqs alone.
  */
 public record EpochHistory(
-    List<Term> terms, List<AncestorCluster> ancestors, List<RoundTerm> roundTerms) {
+    List<Term> terms, List<AncestorCluster> ancestors, List<RoundTerm> roundTerms,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<LogId> ownTerms) {
   static final EpochHistory EMPTY = new EpochHistory(List.of(), List.of(), List.of());
+
+  public EpochHistory(List<Term> terms, List<AncestorCluster> ancestors, List<RoundTerm> roundTerms) {
+    this(terms, ancestors, roundTerms, null);
+  }
 
   /**
    * One epoch.
@@ -98,7 +107,29 @@ public record EpochHistory(
 
   EpochHistory with(Term term) {
     return new EpochHistory(
-        Stream.concat(terms.stream(), Stream.of(term)).toList(), ancestors, roundTerms);
+        Stream.concat(terms.stream(), Stream.of(term)).toList(), ancestors, roundTerms, ownTerms);
+  }
+
+  /** With the epochs of its records apart from those of its seqs. */
+  EpochHistory shared() {
+    return ownTerms != null
+        ? this
+        : new EpochHistory(terms, ancestors, roundTerms, terms.stream().map(Term::start).toList());
+  }
+
+  /** With a further epoch of its records, if those are apart. */
+  EpochHistory withOwn(LogId start) {
+    return ownTerms == null
+        ? this
+        : new EpochHistory(terms, ancestors, roundTerms, Stream.concat(ownTerms.stream(), Stream.of(start)).toList());
+  }
+
+  EpochHistory withLogOf(EpochHistory other) {
+    return new EpochHistory(terms, ancestors, roundTerms, other.shared().ownTerms);
+  }
+
+  Epoch lastEpoch() {
+    return terms.isEmpty() ? Epoch.NONE : terms.getLast().start.epoch();
   }
 
   EpochHistory with(Round round) {
@@ -107,7 +138,7 @@ public record EpochHistory(
     }
     RoundTerm term = new RoundTerm(round.epoch(), round.firstSeq());
     return new EpochHistory(
-        terms, ancestors, Stream.concat(roundTerms.stream(), Stream.of(term)).toList());
+        terms, ancestors, Stream.concat(roundTerms.stream(), Stream.of(term)).toList(), ownTerms);
   }
 
   /**
@@ -125,7 +156,7 @@ public record EpochHistory(
     if (!roundTerms.isEmpty()) {
       folded.add(new Term(last, lastSeq, SeqJump.NONE));
     }
-    return new EpochHistory(List.copyOf(folded), ancestors, next);
+    return new EpochHistory(List.copyOf(folded), ancestors, next, ownTerms);
   }
 
   /** The terms of the seqs before the first round. */
@@ -151,7 +182,7 @@ public record EpochHistory(
     return new EpochHistory(
         state.inherited().isEmpty() ? terms : List.copyOf(aligned),
         state.ancestors(),
-        state.terms());
+        state.terms(), ownTerms);
   }
 
   /**
@@ -169,7 +200,7 @@ public record EpochHistory(
         clusterIds.stream()
             .map(id -> ancestor(id).orElse(new AncestorCluster(id, inherited)))
             .toList(),
-        roundTerms);
+        roundTerms, ownTerms);
   }
 
   public List<Long> ancestorIds() {
@@ -187,6 +218,9 @@ public record EpochHistory(
 
   /** The first version of the log that can express it. */
   public int logFormat() {
+    if (ownTerms != null) {
+      return Formats.SIXTH_LOG;
+    }
     if (!roundTerms.isEmpty()) {
       return Edit.OfRound.LOG_FORMAT;
     }
@@ -197,6 +231,13 @@ public record EpochHistory(
   }
 
   public Epoch epochAt(LogPosition position) {
+    if (ownTerms != null) {
+      return ownTerms.reversed().stream()
+          .filter(start -> !start.position().isAfter(position))
+          .map(LogId::epoch)
+          .findFirst()
+          .orElse(Epoch.NONE);
+    }
     for (Term term : terms.reversed()) {
       if (!term.start.position().isAfter(position)) {
         return term.start.epoch();

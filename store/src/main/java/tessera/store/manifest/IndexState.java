@@ -24,4 +24,8 @@ public record IndexState(
     segments = List.copyOf(segments);
     versions = List.copyOf(versions);
   }
+
+  IndexState withoutPrepared() {
+    return new IndexState(segments, versions, deletesKeptFromMillis, null);
+  }
 }

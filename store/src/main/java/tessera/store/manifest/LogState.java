@@ -36,7 +36,8 @@ public record LogState(
     long round,
     List<Round> untrimmed,
     KeyLosses keyLosses,
-    SourceOffsets offsets) {
+    SourceOffsets offsets,
+    FollowState following) {
   static final LogState EMPTY =
       new LogState(
           LogId.START,
@@ -50,7 +51,7 @@ public record LogState(
           0,
           List.of(),
           KeyLosses.NONE,
-          SourceOffsets.NONE);
+          SourceOffsets.NONE, FollowState.NONE);
 
   public LogState {
     keyRuns = List.copyOf(keyRuns);
@@ -69,5 +70,18 @@ public record LogState(
     return earlierRound >= round - untrimmed.size()
         && untrimmed.stream()
             .noneMatch(each -> each.number() > earlierRound && each.config() != null);
+  }
+
+  LogState withRounds(long last, List<Round> toPassOn) {
+    return new LogState(id, seq, turnoverBytes, servedMillis, reclaimed, history, group, keyRuns, last, toPassOn, keyLosses, offsets, following);
+  }
+
+  LogState withFollowing(FollowState other) {
+    return new LogState(id, seq, turnoverBytes, servedMillis, reclaimed, history, group, keyRuns, round, untrimmed, keyLosses, offsets, other);
+  }
+
+  /** This state of a source, in the log of a follower that had that one. */
+  LogState inLog(LogState own, long ownTurnoverBytes, Edit.Reclaim ownReclaimed) {
+    return new LogState(own.id, seq, ownTurnoverBytes, servedMillis, ownReclaimed, history.withLogOf(own.history), own.group, keyRuns, own.round, own.untrimmed, keyLosses, offsets, own.following);
   }
 }

@@ -1,5 +1,9 @@
 package tessera.store.manifest;
 
+import org.jspecify.annotations.Nullable;
+import tessera.store.id.LogId;
+import tessera.store.id.Lineage;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +40,8 @@ public final class LogTail {
   /** Each refusal starts it anew, so a batch that can never fit causes no endless rewriting. */
   private static final Duration TIDY_AFTER_REFUSAL = Duration.ofSeconds(10);
 
+  private static final long PARTS_PER_RANGE = 1_000_000_000_000L;
+
   private final StoreContext context;
   private final ManifestLog manifestLog;
   private final Epoch epoch;
@@ -69,6 +75,8 @@ public final class LogTail {
   /**
    * Opens an epoch, and gives the log its configuration and these ancestors if nobody has. If it
    * throws it has changed nothing.
+   *
+   * @param recorded the follower that the coordinators know this cluster to be, or to have been
    */
   public static LogTail open(
       StoreContext context,
@@ -77,7 +85,8 @@ public final class LogTail {
       CommitLimit limit,
       Config initial,
       List<Long> ancestors,
-      SeqJump jump,
+      SeqJump ifOwner,
+      @Nullable Lineage recorded,
       Runnable onAppend) {
     if (!epoch.isAfter(manifestLog.log().last().epoch())) {
       throw new IllegalStateException("epoch " + epoch + " has been led before");
@@ -86,6 +95,8 @@ public final class LogTail {
     LogTail tail = new LogTail(context, manifestLog, epoch, limit, onAppend);
     try {
       manifestLog.stage();
+      boolean beginsToFollow = recorded != null && isBefore(manifestLog.staged(), recorded);
+      SeqJump jump = beginsToFollow && ifOwner != SeqJump.NONE ? SeqJump.BY_ROUND : ifOwner;
       long sharedBeforeMillis =
           jump == SeqJump.NONE
               ? 0
@@ -99,6 +110,9 @@ public final class LogTail {
         // No node that lacks these formats is heeded, so there is none to wait for.
         tail.write(new Edit.Configure(config.raisedTo(Formats.LEAST_WRITTEN)), List.of());
       }
+      if (recorded != null && beginsToFollow) {
+        tail.write(new Edit.Turn(recorded), List.of());
+      }
       List<Long> logged = manifestLog.staged().history().ancestorIds();
       if (!logged.containsAll(ancestors)) {
         List<Long> all = Stream.concat(logged.stream(), ancestors.stream()).distinct().toList();
@@ -111,6 +125,17 @@ public final class LogTail {
       manifestLog.truncateAfter(before);
       throw failure;
     }
+  }
+
+  /** The log is new, or a forced recovery has taken from it the release of a fence. */
+  private static boolean isBefore(Manifest state, Lineage recorded) {
+    return state.lineage().timeline() < recorded.timeline()
+        || (state.lineage().equals(Lineage.FIRST) && state.seq() == 0);
+  }
+
+  /** That of the record which it would append now. */
+  public LogId nextId() {
+    return new LogId(epoch, manifestLog.log().last().position().next());
   }
 
   /** Any thread. */
@@ -131,8 +156,11 @@ public final class LogTail {
     return part.part().inline() && !manifestLog.log().isWritingTo(part.extent().file());
   }
 
+  /** Two clusters count their epochs apart, so each has numbers of its own in each timeline. */
   public PartId newPartId(PartId.Kind kind) {
-    return new PartId(kind, epoch, ++partsMade);
+    Lineage lineage = staged().lineage();
+    long range = 2 * lineage.timeline() + (lineage.follows() ? 1 : 0);
+    return new PartId(kind, epoch, range * PARTS_PER_RANGE + ++partsMade);
   }
 
   /**
@@ -144,6 +172,8 @@ public final class LogTail {
       requireRoom(hasRoomFor(commit));
     } else if (edit instanceof Edit.Decide && edit.carriesData()) {
       requireRoom(hasRoomForKeys(edit));
+    } else if (edit instanceof Edit.Copy copy) {
+      requireRoom(hasRoomFor(copy));
     }
     appendIntoMargin(edit, parts);
   }
@@ -173,16 +203,31 @@ public final class LogTail {
   /** Appends a commit as a {@code PREPARE} for the next round. Throws as {@link #append} does. */
   public void prepare(Attempt attempt, Edit.Commit commit, List<byte[]> parts) {
     requireRoom(hasRoomFor(commit));
-    byte[] encoded = EditCodec.toBytes(commit);
+    appendPrepare(attempt, commit, parts);
+    countFlushed(commit);
+  }
+
+  /** The same for a follower's copies. */
+  public void prepare(Attempt attempt, Edit.Copy copy, List<byte[]> parts) {
+    requireRoom(hasRoomFor(copy));
+    appendPrepare(attempt, copy, parts);
+  }
+
+  /** A merge may be what makes room. */
+  private boolean hasRoomFor(Edit.Copy copy) {
+    return !copy.carriesData() || copy.unwrapped() instanceof Edit.Merge || manifestLog.fits(copy);
+  }
+
+  private void appendPrepare(Attempt attempt, Edit held, List<byte[]> parts) {
+    byte[] encoded = EditCodec.toBytes(held);
     appendIntoMargin(
         new Edit.Prepare(
             staged().round() + 1,
             attempt,
             Part.inline(newPartId(PartId.Kind.PREPARED), encoded),
-            commit.segments(),
-            commit.patchBytes()),
+            held instanceof Edit.Commit commit ? commit.segments() : held.parts(),
+            held.patchBytes()),
         Stream.concat(parts.stream(), Stream.of(encoded)).toList());
-    countFlushed(commit);
   }
 
   /** Whether writes wait for room. A large batch may, on a disk that is far from short. */

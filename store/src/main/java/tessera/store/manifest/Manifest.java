@@ -1,5 +1,7 @@
 package tessera.store.manifest;
 
+import tessera.store.id.Lineage;
+
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
@@ -149,22 +151,24 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
 
   /** The same, with these as the last rounds that it can pass on. */
   public Manifest withUntrimmed(List<Round> rounds) {
-    return new Manifest(
-        new LogState(
-            id(),
-            seq(),
-            turnoverBytes(),
-            servedMillis(),
-            reclaimed(),
-            history(),
-            group(),
-            keyRuns(),
-            round(),
-            rounds,
-            log.keyLosses(),
-            log.offsets()),
-        settings,
-        index);
+    return with(log.withRounds(round(), rounds));
+  }
+
+  Manifest with(LogState other) {
+    return new Manifest(other, settings, index);
+  }
+
+  Manifest withoutPrepared() {
+    return new Manifest(log, settings, index.withoutPrepared());
+  }
+
+  public Lineage lineage() {
+    return log.following().lineage();
+  }
+
+  /** In a group that orders writes: the last epoch that can have issued a token for its history. */
+  public Epoch tokenEpoch() {
+    return history().ownTerms() == null ? id().epoch() : history().lastEpoch();
   }
 
   public List<StoredSegment> segments() {
@@ -242,7 +246,7 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
   public Token token(long clusterId, long heldSeq) {
     Epoch epoch =
         history().isSalvaged(heldSeq) ? Epoch.NONE : history().epochOf(heldSeq).orElseThrow();
-    return new Token(clusterId, epoch, heldSeq);
+    return new Token(lineage().historyIdOr(clusterId), epoch, heldSeq);
   }
 
   public long listings() {

@@ -29,6 +29,7 @@ public final class ManifestLog {
   private final StoreContext context;
   private final Log log;
   private final BlobStore blobs;
+  private final ImageReader images;
   private final Consumer<Manifest> publish;
   private final Replay.Parts parts = new LocalParts();
   private final Deque<Step> staged = new ArrayDeque<>();
@@ -58,14 +59,16 @@ public final class ManifestLog {
       StoreContext context,
       Log log,
       BlobStore blobs,
+      ImageReader images,
       Manifest checkpoint,
       Consumer<Manifest> publish) {
     this.context = context;
     this.log = log;
     this.blobs = blobs;
+    this.images = images;
     this.publish = publish;
     this.committed = checkpoint;
-    blobs.advanceTo(checkpoint.id());
+    blobs.advanceTo(checkpoint.id(), checkpoint.lineage().role());
     publish.accept(checkpoint);
   }
 
@@ -217,7 +220,7 @@ public final class ManifestLog {
 
   /** A deposed builder may not know that the records on which a round rests are committed. */
   private static boolean hasAllFor(Edit.Publish edit, Manifest before, Manifest after) {
-    if (edit.round().firstSeq() != before.seq() + 1) {
+    if (edit.round().isCopy() || edit.round().firstSeq() != before.seq() + 1) {
       return false;
     }
     Prepared pending = before.prepared();
@@ -240,7 +243,7 @@ public final class ManifestLog {
         shownEarly.poll();
       }
       merges += step.mergesSegments ? 1 : 0;
-      blobs.advanceTo(step.after.id());
+      blobs.advanceTo(step.after.id(), step.after.lineage().role());
       publish.accept(step.after);
     }
   }
@@ -254,7 +257,7 @@ public final class ManifestLog {
     LogRecord record = log.read(before.position().next());
     requireWhatWasShown(record, before);
     boolean mergesSegments =
-        record.edit() instanceof Edit.Merge merge && merge.kind() == PartId.Kind.SEGMENT;
+        record.edit().unwrapped() instanceof Edit.Merge merge && merge.kind() == PartId.Kind.SEGMENT;
     return new Step(
         Replay.apply(before, record, parts),
         record.bytes().length,
@@ -284,6 +287,11 @@ public final class ManifestLog {
     @Override
     public @Nullable SegmentJournals loadedJournals(Part part) {
       return part.inline() ? null : blobs.takeJournals(part.blob());
+    }
+
+    @Override
+    public ImageReader images() {
+      return images;
     }
 
     @Override

@@ -27,8 +27,8 @@ public record Prepared(Edit.Prepare edit, List<StoredPart> parts) {
     return parts.get(edit.parts().indexOf(part)).extent();
   }
 
-  /** Reads the commit that it holds back, or throws {@link CorruptDataException}. */
-  Edit.Commit readCommit() {
+  /** Reads the edit that it holds back, or throws {@link CorruptDataException}. */
+  Edit readEdit() {
     Part part = edit.commit();
     Extent place = locate(part);
     byte[] bytes = place.file().read(place.offset(), Math.toIntExact(part.lengthBytes()));
@@ -36,7 +36,7 @@ public record Prepared(Edit.Prepare edit, List<StoredPart> parts) {
       throw new CorruptDataException(part.id().name(), "wrong checksum");
     }
     try {
-      return (Edit.Commit) EditCodec.read(new ByteArrayDataInput(bytes));
+      return EditCodec.read(new ByteArrayDataInput(bytes));
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }

@@ -1,5 +1,8 @@
 package tessera.store.manifest;
 
+import tessera.store.round.RoundMark;
+import tessera.store.id.Lineage;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -56,6 +59,8 @@ public final class Replay {
       return LostParts.NONE;
     }
 
+    ImageReader images();
+
     /** The index with this round's {@code PREPARE} applied, if its journals have that already. */
     default @Nullable IndexState appliedEarly(long round) {
       return null;
@@ -63,7 +68,12 @@ public final class Replay {
   }
 
   private final LogRecord record;
+  private final Edit edit;
   private final Parts parts;
+
+  /** The record of a source that the edit is from, or the last of those that came with it. */
+  private final @Nullable LogId source;
+
   private final List<StoredSegment> segments;
   private final List<StoredSegment> versions;
   private final List<KeyRun> keyRuns;
@@ -79,10 +89,13 @@ public final class Replay {
   private List<Round> untrimmed;
   private KeyLosses keyLosses;
   private SourceOffsets offsets;
+  private FollowState following;
   private @Nullable Prepared prepared;
 
-  private Replay(Manifest before, LogRecord record, Parts parts) {
+  private Replay(Manifest before, LogRecord record, Edit edit, @Nullable LogId source, Parts parts) {
     this.record = record;
+    this.edit = edit;
+    this.source = source;
     this.parts = parts;
     segments = new ArrayList<>(before.segments());
     versions = new ArrayList<>(before.versions());
@@ -99,13 +112,16 @@ public final class Replay {
     untrimmed = before.log().untrimmed();
     keyLosses = before.log().keyLosses();
     offsets = before.log().offsets();
+    following = before.log().following();
     prepared = before.prepared();
   }
 
   public static Manifest apply(Manifest before, LogRecord record, Parts parts) {
-    Replay replay = new Replay(before, record, parts);
-    replay.require(record.previous().equals(before.id()), "does not follow " + before.id());
-    return replay.run(record.id());
+    if (!record.previous().equals(before.id())) {
+      throw new IllegalStateException("record " + record.id() + " does not follow " + before.id());
+    }
+    Manifest copied = CopyReplay.applyCopies(before, record, parts);
+    return new Replay(copied, record, record.edit(), null, parts).run(record.id());
   }
 
   /** The state after all the later records of a log, committed or not. */
@@ -119,11 +135,16 @@ public final class Replay {
 
   /** Applies a record that is not the next in the log, and so keeps the manifest's id. */
   public static Manifest applyInPlace(Manifest before, LogRecord record, Parts parts) {
-    return new Replay(before, record, parts).run(before.id());
+    Manifest copied = CopyReplay.applyCopies(before, record, parts);
+    return new Replay(copied, record, record.edit(), null, parts).run(before.id());
+  }
+
+  static Manifest applyCopy(Manifest before, LogRecord record, Edit edit, LogId source, Parts parts) {
+    return new Replay(before, record, edit, source, parts).run(before.id());
   }
 
   private Manifest run(LogId id) {
-    switch (record.edit()) {
+    switch (edit) {
       case Edit.Commit commit -> commit(commit);
       case Edit.Merge merge -> merge(merge);
       case Edit.Reclaim reclaim -> reclaimed = reclaim;
@@ -143,6 +164,13 @@ public final class Replay {
         turnoverBytes += record.bytes().length;
       }
       case Edit.Prepare prepare -> prepare(prepare);
+      case Edit.Turn(Lineage next) -> turn(next);
+      case Edit.Copy _, Edit.Adopt _ -> {}
+      case Edit.DecideCopy(Round ended, _, long trimmedThrough) -> {
+        untrimmed = RoundList.copyOf(untrimmed).with(ended).after(trimmedThrough);
+        endCopy(ended);
+      }
+      case Edit.Publish(Round ended, _, _) when ended.isCopy() -> endCopy(ended);
       case Edit.Publish publish -> publish(publish, /* isLogged= */ id.equals(record.id()));
       case Edit.Decide decide -> decide(decide);
     }
@@ -161,7 +189,7 @@ public final class Replay {
             round,
             untrimmed,
             keyLosses,
-            offsets),
+            offsets, following),
         settings,
         new IndexState(segments, versions, deletesKeptFromMillis, prepared));
   }
@@ -214,7 +242,7 @@ public final class Replay {
   private void applyPrepared() {
     IndexState applied = parts.appliedEarly(round + 1);
     if (applied == null) {
-      applyChanges(Objects.requireNonNull(prepared).readCommit());
+      applyChanges((Edit.Commit) Objects.requireNonNull(prepared).readEdit());
     } else {
       segments.clear();
       segments.addAll(applied.segments());
@@ -229,7 +257,7 @@ public final class Replay {
     RoundKeys keys =
         decide
             .keys()
-            .filter(_ -> hasSixthLog())
+            .filter(_ -> source == null && hasSixthLog())
             .map(record::bytesOf)
             .map(RoundKeys::new)
             .orElse(null);
@@ -290,6 +318,24 @@ public final class Replay {
         noteLostKeys();
       }
     }
+    Optional.ofNullable(ended.mark()).map(RoundMark::turn).ifPresent(this::turn);
+  }
+
+  /** The copied records have done the rest. */
+  private void endCopy(Round ended) {
+    require(ended.number() == round + 1, "leaves a gap in the rounds");
+    require(ended.lastSeq() == seq, "ends at another seq than its copies");
+    round = ended.number();
+  }
+
+  private void turn(Lineage next) {
+    history = history.shared();
+    Epoch epoch = next.tokenEpoch(next.turn().epoch());
+    if (next.takesWrites() && epoch.isAfter(history.lastEpoch())) {
+      var start = new LogId(epoch, record.id().position());
+      history = history.with(new EpochHistory.Term(start, seq, SeqJump.NONE));
+    }
+    following = source == null ? following.turnedTo(next, record) : following.copying(next, source);
   }
 
   private void advanceTo(long lastSeq, long millis) {
@@ -365,7 +411,7 @@ public final class Replay {
   /** Finds a part of this record, or of the one that it publishes. */
   private Extent locate(Part part) {
     return prepared != null
-            && record.edit() instanceof Edit.Publish own
+            && edit instanceof Edit.Publish own
             && !own.parts().contains(part)
         ? prepared.locate(part)
         : parts.locate(record, part);
@@ -401,12 +447,20 @@ public final class Replay {
   }
 
   private void lead(Edit.Lead lead) {
+    if (source == null) {
+      history = history.withOwn(record.id());
+      if (following.lineage().follows()) {
+        following = lead.jump() == SeqJump.NONE ? following : following.withoutFence();
+        return;
+      }
+    }
+    Epoch epoch = following.lineage().tokenEpoch((source == null ? record.id() : source).epoch());
     SeqJump jump = lead.jump() == SeqJump.BY_ROUND ? SeqJump.NONE : lead.jump();
-    EpochHistory.Term term = new EpochHistory.Term(record.id(), seq, jump);
+    EpochHistory.Term term = new EpochHistory.Term(new LogId(epoch, record.id().position()), seq, jump);
     history = history.with(term);
     seq = term.openingSeq();
     if (jump != SeqJump.NONE || (lead.jump() == SeqJump.BY_ROUND && hasSixthLog())) {
-      keyLosses = keyLosses.and(servedMillis, lead.sharedBeforeMillis(), record.id().epoch());
+      keyLosses = keyLosses.and(servedMillis, lead.sharedBeforeMillis(), epoch);
     }
   }
 

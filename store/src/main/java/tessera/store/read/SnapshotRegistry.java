@@ -364,9 +364,16 @@ public final class SnapshotRegistry implements Snapshots {
         .map(last -> last.token(clusterId.getAsLong(), last.seq()));
   }
 
+  /** The id that its tokens carry. Any thread. */
+  public long historyId() {
+    SnapshotState state = newest;
+    long own = clusterId.getAsLong();
+    return state == null ? own : state.manifest().lineage().historyIdOr(own);
+  }
+
   @Override
   public boolean reached(Token token) {
-    long cluster = clusterId.getAsLong();
+    long cluster = historyId();
     boolean foreign = cluster != 0 && token.clusterId() != cluster;
     if (foreign && ancestors().isEmpty()) {
       throw INVALID_REQUEST.because("token: it comes from another cluster");
@@ -385,7 +392,7 @@ public final class SnapshotRegistry implements Snapshots {
       return true;
     }
     Epoch epoch =
-        group.get().ordersWrites() ? manifest.id().epoch() : manifest.history().lastRoundEpoch();
+        group.get().ordersWrites() ? manifest.tokenEpoch() : manifest.history().lastRoundEpoch();
     boolean ahead = token.seq() > manifest.seq();
     if (!foreign && (token.epoch().isAfter(epoch) || (ahead && token.epoch().equals(epoch)))) {
       return false;

@@ -1,5 +1,8 @@
 package tessera.store.recovery;
 
+import tessera.store.manifest.ImageReader;
+import tessera.store.checkpoint.CheckpointCodec;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.store.file.Extent;
@@ -60,5 +63,10 @@ final class AlignedImages implements Replay.Parts {
   @Override
   public @Nullable SegmentJournals loadedJournals(Part part) {
     return null;
+  }
+
+  @Override
+  public ImageReader images() {
+    return CheckpointCodec::readCopied;
   }
 }

@@ -1,5 +1,7 @@
 package tessera.store.recovery;
 
+import tessera.store.manifest.FollowState;
+
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -208,7 +210,7 @@ public final class Repartition {
         /* round= */ 0,
         List.of(),
         first.log().keyLosses(),
-        first.log().offsets());
+        first.log().offsets(), FollowState.NONE);
   }
 
   private Manifest read(Source source, DataDirectory directory, @Nullable AlignedImages aligned) {

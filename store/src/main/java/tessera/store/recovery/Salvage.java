@@ -1,5 +1,9 @@
 package tessera.store.recovery;
 
+import tessera.store.manifest.FollowState;
+import tessera.store.manifest.ImageReader;
+import tessera.store.checkpoint.CheckpointCodec;
+
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +65,7 @@ public final class Salvage implements Replay.Parts {
             round,
             left.log().untrimmed(),
             KeyLosses.at(left.servedMillis()),
-            left.log().offsets()),
+            left.log().offsets(), FollowState.NONE),
         left.settings(),
         left.index());
   }
@@ -79,5 +83,10 @@ public final class Salvage implements Replay.Parts {
   @Override
   public LostParts lostParts() {
     return lostParts;
+  }
+
+  @Override
+  public ImageReader images() {
+    return CheckpointCodec::readCopied;
   }
 }

@@ -1,5 +1,7 @@
 package tessera.store.round;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.BatchShare;
@@ -8,8 +10,14 @@ import tessera.index.listing.BatchShare;
  * Asks a builder to judge batches in order, on top of the round before this one.
  *
  * @param prepares whether it must also commit what they would do, before it votes
+ * @param copy in a follower, what it is to prepare in place of batches
  */
-public record Proposal(Attempt attempt, long round, boolean prepares, List<Entry> entries) {
+public record Proposal(Attempt attempt, long round, boolean prepares, List<Entry> entries,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CopyGoal copy) {
+  public Proposal(Attempt attempt, long round, boolean prepares, List<Entry> entries) {
+    this(attempt, round, prepares, entries, null);
+  }
+
   /**
    * One batch's lines for the partition.
    *

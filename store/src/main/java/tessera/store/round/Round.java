@@ -1,5 +1,7 @@
 package tessera.store.round;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.store.config.Config;
@@ -26,7 +28,8 @@ public record Round(
     long servedMillis,
     List<Integer> prepared,
     @Nullable Config config,
-    @Nullable RoundKeys keys) {
+    @Nullable RoundKeys keys,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RoundMark mark) {
   public Round(
       long number,
       Attempt attempt,
@@ -35,20 +38,29 @@ public record Round(
       long servedMillis,
       List<Integer> prepared,
       @Nullable Config config) {
-    this(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, null);
+    this(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, null, null);
   }
 
-  /** Of the primary that logged it, whichever delivers it. */
+  /** That of its tokens: as a rule, of the primary that logged it, whichever delivers it. */
   public Epoch epoch() {
-    return attempt.epoch();
+    return mark == null ? attempt.epoch() : mark.tokenEpoch();
+  }
+
+  /** See {@link RoundMark#isCopy}. */
+  public boolean isCopy() {
+    return mark != null && mark.isCopy();
+  }
+
+  public Round withMark(@Nullable RoundMark other) {
+    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, keys, other);
   }
 
   public Round withoutConfig() {
-    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, null);
+    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, null, null, mark);
   }
 
   public Round withKeys(@Nullable RoundKeys other) {
-    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, other);
+    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, other, mark);
   }
 
   public int keysBytes() {

@@ -1,5 +1,9 @@
 package tessera.store.write;
 
+import tessera.store.follow.Promotion;
+import java.util.Optional;
+import tessera.store.follow.SourceStream;
+
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -57,6 +61,12 @@ public interface StoreWriter {
    * show. It is taken to be so at first. While it is not, keys and deletes do not age.
    */
   void setReachable(boolean reachable);
+
+  /** The logs that it copies. There are none unless the cluster is a follower. */
+  List<SourceStream> streams();
+
+  /** Only the group that orders writes has one. */
+  Optional<Promotion> promotion();
 
   /** About what a listing takes of the index, in whichever partition. */
   long meanListingBytes();

@@ -1,5 +1,12 @@
 package tessera.store.write.epoch;
 
+import tessera.store.id.GroupId;
+import tessera.store.follow.Promotion;
+import tessera.store.write.copy.Copier;
+import tessera.store.write.copy.OrderingCopier;
+import tessera.store.write.round.RoundLog;
+import tessera.store.write.copy.PlannedPromotion;
+
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -42,6 +49,8 @@ import tessera.store.write.version.VersionSweeper;
 
 /** The primary's writer. It admits requests, and gives each its turn at the log. */
 public final class EpochWriter extends LogWriter {
+  private static final String NOT_THE_OWNER = "this cluster leaves writes to another just now";
+
   private final WriteQueue queue;
   private final PendingAnswers answers;
   private final Builders builders;
@@ -53,6 +62,9 @@ public final class EpochWriter extends LogWriter {
   private final OffsetWriter offsets;
   private final BatchReparser reparser;
 
+  private final GroupId group;
+  private final @Nullable RoundLog rounds;
+  private final PlannedPromotion promotion;
   private long servedMillis;
   private boolean committedSinceTick;
   private boolean betweenFlushesSinceTick;
@@ -65,13 +77,13 @@ public final class EpochWriter extends LogWriter {
       SnapshotRegistry kept,
       BlobStore blobs,
       long clusterId,
+      GroupId group,
       Builders builders) {
     super(context, tail, kept, blobs, /* partitions= */ 1);
     this.builders = builders;
     this.queue = new WriteQueue(builders.all().size());
-    this.servedMillis =
-        Math.max(
-            tail.staged().servedMillis(), tail.staged().log().keyLosses().sharedBeforeMillis());
+    this.group = group;
+    this.servedMillis = loggedMillis();
     this.answers = new PendingAnswers(context, tail, clusterId);
     answers.rememberRefusalsBy(this::addRefused);
     this.flusher =
@@ -95,8 +107,28 @@ public final class EpochWriter extends LogWriter {
     this.offsets = new OffsetWriter(context, tail, clusterId);
     this.reparser = new BatchReparser(context, tail, queue, answers, this::admit, this::advance);
     BulkWorker worker =
-        flusher instanceof RoundRunner rounds ? rounds.newBulkWorker() : bulkFlusher;
+        flusher instanceof RoundRunner runner ? runner.newBulkWorker() : bulkFlusher;
     this.bulk = new BulkWriter(context.jobs(), tail, queue, answers, worker, this::advance);
+    this.rounds = flusher instanceof RoundRunner runner ? runner.log() : null;
+    this.promotion = new PlannedPromotion(context, tail, clusterId, builders, rounds, new Promoted());
+  }
+
+  private long loggedMillis() {
+    return Math.max(tail.staged().servedMillis(), tail.staged().log().keyLosses().sharedBeforeMillis());
+  }
+
+  @Override
+  public Optional<Promotion> promotion() {
+    return Optional.of(promotion);
+  }
+
+  @Override
+  Copier newCopier() {
+    return new OrderingCopier(context, tail, blobs, group, builders, rounds);
+  }
+
+  private boolean takesRequests() {
+    return isOwnWriter() && !promotion.holdsWrites();
   }
 
   @Override
@@ -123,6 +155,8 @@ public final class EpochWriter extends LogWriter {
     if (phase == Phase.CLOSED) {
       var refusal = new WriteOutcome.Refused(UNAVAILABLE, "the primary has changed");
       context.jobs().later(() -> request.done().accept(refusal));
+    } else if (!takesRequests()) {
+      answers.refuse(request, UNAVAILABLE, NOT_THE_OWNER);
     } else if (!batch.schema.readsRequestsAs(tail.staged().schema())) {
       queue.add(new WriteQueue.Outdated(request));
     } else if (objection != null) {
@@ -165,7 +199,9 @@ public final class EpochWriter extends LogWriter {
 
   @Override
   public void settle(String key, Consumer<WriteOutcome> done) {
-    if (phase == Phase.SERVING) {
+    if (!takesRequests()) {
+      settlements.leaveOpen(done, NOT_THE_OWNER);
+    } else if (phase == Phase.SERVING) {
       settlements.add(IdempotencyKey.of(key), done);
       advance();
     } else {
@@ -182,7 +218,9 @@ public final class EpochWriter extends LogWriter {
 
   @Override
   public void reconfigure(ConfigChange change, @Nullable String key, Consumer<WriteOutcome> done) {
-    if (phase == Phase.SERVING) {
+    if (!takesRequests()) {
+      reconfigurer.refuse(done, UNAVAILABLE, NOT_THE_OWNER);
+    } else if (phase == Phase.SERVING) {
       reconfigurer.add(change, key == null ? null : IdempotencyKey.of(key), done);
       advance();
     } else {
@@ -194,7 +232,7 @@ public final class EpochWriter extends LogWriter {
   public void raiseOffsets(SourceOffsets reached, Consumer<WriteOutcome> done) {
     Optional<String> obstacle =
         phase == Phase.SERVING ? builders.obstacle() : Optional.of("the primary is changing");
-    obstacle.ifPresentOrElse(
+    obstacle.or(() -> Optional.of(NOT_THE_OWNER).filter(_ -> !takesRequests())).ifPresentOrElse(
         why -> offsets.refuse(UNAVAILABLE.because(why), done), () -> offsets.raise(reached, done));
   }
 
@@ -253,6 +291,11 @@ public final class EpochWriter extends LogWriter {
   /** Merges are logged only between flushes, whose look-ups name positions in their inputs. */
   @Override
   void advance() {
+    promotion.advance();
+    if (!isOwnWriter()) {
+      copier().ifPresent(Copier::advance);
+      return;
+    }
     if (phase != Phase.SERVING || flusher.isFlushing() || bulkFlusher.isFlushing()) {
       return;
     }
@@ -332,7 +375,7 @@ public final class EpochWriter extends LogWriter {
   @Override
   void onTick() {
     boolean canCommit = reachable && (committedSinceTick || tail.isCommitted());
-    if (phase == Phase.SERVING && canCommit && betweenFlushesSinceTick) {
+    if (phase == Phase.SERVING && canCommit && betweenFlushesSinceTick && isOwnWriter()) {
       servedMillis += TICK.toMillis();
     }
     committedSinceTick = false;
@@ -355,7 +398,7 @@ public final class EpochWriter extends LogWriter {
   /** A new floor would outdate a draft, so the clock waits for that. */
   @Override
   void onFloorDue(long floor) {
-    if (!raisingFloor && bulkFlusher.heldParts().isEmpty()) {
+    if (!raisingFloor && takesRequests() && bulkFlusher.heldParts().isEmpty()) {
       raisingFloor = true;
       reconfigurer.add(
           ConfigChange.SetLimits.ofFloor(floor, null), null, _ -> raisingFloor = false);
@@ -369,6 +412,25 @@ public final class EpochWriter extends LogWriter {
         && tail.isSound()
         && staged.keyRuns().stream().anyMatch(run -> run.isExpired(servedMillis))) {
       tryToLog(VersionSweeper.withoutBatch(staged, servedMillis, List.of()));
+    }
+  }
+
+  private final class Promoted implements PlannedPromotion.Writer {
+    @Override
+    public boolean isServing() {
+      return phase == Phase.SERVING;
+    }
+
+    @Override
+    public boolean drain() {
+      giveUpBuilds();
+      return isDrained() && !bulkFlusher.isFlushing() && flusher.getReady();
+    }
+
+    @Override
+    public void onTurn() {
+      servedMillis = loggedMillis();
+      takeUpRole();
     }
   }
 }

@@ -1,5 +1,8 @@
 package tessera.store.write.epoch;
 
+import tessera.store.follow.SourceStream;
+import tessera.store.write.copy.Copier;
+
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
@@ -51,13 +54,18 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   final StoreContext context;
   final LogTail tail;
-  final MergeScheduler merges;
   final VersionSweeper sweeper;
   final VersionFloorKeeper floorKeeper;
   final BulkFlusher bulkFlusher;
+  final BlobStore blobs;
+  MergeScheduler merges;
   Phase phase = Phase.WAITING;
   private final SnapshotRegistry kept;
-  private final BlobStore blobs;
+  private final int partitions;
+
+  /** While it serves a cluster that follows. */
+  private @Nullable Copier copier;
+
   private boolean forcingReclaims;
   private Edit.@Nullable Group unloggedGroup;
   private long lastRequestNanos;
@@ -70,6 +78,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     this.tail = tail;
     this.kept = kept;
     this.blobs = blobs;
+    this.partitions = partitions;
     this.merges = new MergeScheduler(context, tail, blobs, partitions, this::advance);
     this.sweeper = new VersionSweeper(context, tail, this::advance);
     this.bulkFlusher = new BulkFlusher(context, tail, blobs, this::servedMillis, this::advance);
@@ -93,6 +102,33 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   abstract long servedMillis();
 
+  abstract Copier newCopier();
+
+  /** Whether it may log what a follower would copy. */
+  boolean isOwnWriter() {
+    return tail.staged().lineage().takesWrites();
+  }
+
+  Optional<Copier> copier() {
+    return Optional.ofNullable(copier);
+  }
+
+  /** Begins or ends copying, as the last record says. No merge outlasts that. */
+  void takeUpRole() {
+    boolean follows = tail.staged().lineage().follows();
+    if (follows != (copier != null)) {
+      copier().ifPresent(Copier::close);
+      copier = follows ? newCopier() : null;
+      merges.close();
+      merges = new MergeScheduler(context, tail, blobs, partitions, this::advance);
+    }
+  }
+
+  @Override
+  public List<SourceStream> streams() {
+    return copier == null ? List.of() : copier.streams();
+  }
+
   @Override
   public long meanListingBytes() {
     long bytes = 0;
@@ -108,6 +144,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   public void start() {
     if (phase == Phase.WAITING) {
       phase = Phase.SERVING;
+      takeUpRole();
       noteRequest();
       planMerges();
     }
@@ -135,11 +172,12 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   @Override
   public List<Blob> offers() {
-    return Stream.concat(merges.offers().stream(), bulkFlusher.offer().stream()).toList();
+    return copier != null ? copier.offers() : Stream.concat(merges.offers().stream(), bulkFlusher.offer().stream()).toList();
   }
 
   @Override
   public void logMerge(Blob offer) {
+    copier().ifPresent(own -> own.approve(offer));
     merges.approve(offer);
     bulkFlusher.approve(offer);
   }
@@ -226,6 +264,8 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   public void close() {
     if (phase != Phase.CLOSED) {
       phase = Phase.CLOSED;
+      copier().ifPresent(Copier::close);
+      copier = null;
       endWork();
       merges.close();
       fitRoomTo(OptionalLong.empty());
@@ -254,6 +294,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
       return;
     }
     onTick();
+    copier().ifPresent(Copier::tick);
     logPendingGroup();
     giveUpOffersThatCannotFit();
     tail.limitCommitsIfShort();
@@ -281,14 +322,15 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   }
 
   private void reviewVersions() {
-    if (phase == Phase.SERVING && tail.committed().isReadable()) {
+    if (phase == Phase.SERVING && tail.committed().isReadable() && isOwnWriter()) {
       sweeper.plan();
       floorKeeper.review(tail.staged()).ifPresent(this::onFloorDue);
     }
   }
 
   private void planMerges() {
-    if (phase == Phase.SERVING && tail.committed().isReadable()) {
+    // Merges read the committed state.
+    if (phase == Phase.SERVING && tail.committed().isReadable() && isOwnWriter() && !tail.committed().lineage().follows()) {
       boolean idle = context.jobs().nanos() - lastRequestNanos >= IDLE_AFTER.toNanos();
       merges.plan(reclaimPolicy().maxPinnedBytes(), idle && isDrained());
     }

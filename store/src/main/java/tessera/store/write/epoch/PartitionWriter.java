@@ -1,5 +1,10 @@
 package tessera.store.write.epoch;
 
+import tessera.store.round.CopyGoal;
+import tessera.store.follow.Promotion;
+import tessera.store.write.copy.Copier;
+import tessera.store.write.copy.PartitionCopier;
+
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -57,6 +62,7 @@ public final class PartitionWriter extends LogWriter {
   /** Lines that were held back are parsed again if no proposal comes for this long. */
   private static final Duration KEEP_PARSED = Duration.ofSeconds(2);
 
+  private final GroupId group;
   private final int partition;
   private final ParsedShares shares;
   private final SlowSteps slowVotes =
@@ -74,6 +80,7 @@ public final class PartitionWriter extends LogWriter {
   public PartitionWriter(
       StoreContext context, LogTail tail, SnapshotRegistry kept, BlobStore blobs, GroupId group) {
     super(context, tail, kept, blobs, group.partitions());
+    this.group = group;
     this.partition = group.partition();
     this.shares = new ParsedShares(context.jobs());
   }
@@ -95,8 +102,15 @@ public final class PartitionWriter extends LogWriter {
     if (!isNext(proposal.round()) || isOvertaken(proposal.attempt())) {
       return;
     }
+    CopyGoal goal = proposal.copy();
+    if (goal != null) {
+      partitionCopier().ifPresent(own -> own.propose(proposal.attempt(), goal, onVote));
+    }
+    if (goal != null || !isOwnWriter()) {
+      return;
+    }
     if (SeqJump.isForcedBetween(
-        tail.staged().history().lastRoundEpoch(), proposal.attempt().epoch())) {
+        tail.staged().history().lastRoundEpoch(), tail.staged().lineage().tokenEpoch(proposal.attempt().epoch()))) {
       // A forced primary begins with an empty round. In its place this log has one that was given
       // up.
       loss = "its log has a round that a forced recovery gave up";
@@ -137,6 +151,7 @@ public final class PartitionWriter extends LogWriter {
   public Optional<Vote> voteOn(Attempt attempt) {
     return Optional.ofNullable(ballot)
         .flatMap(Ballot::vote)
+        .or(() -> partitionCopier().flatMap(PartitionCopier::vote))
         .filter(vote -> vote.attempt().equals(attempt));
   }
 
@@ -148,7 +163,7 @@ public final class PartitionWriter extends LogWriter {
     return new PartitionReport(
         loggedRound(),
         tail.committed().round(),
-        ballot == null ? null : ballot.proposal().attempt(),
+        latestAttempt().orElse(null),
         merges.isBehind(),
         bulk.isPreparing(),
         wantedFloor,
@@ -199,6 +214,16 @@ public final class PartitionWriter extends LogWriter {
     refuseAsBuilder(done);
   }
 
+  @Override
+  public Optional<Promotion> promotion() {
+    return Optional.empty();
+  }
+
+  @Override
+  Copier newCopier() {
+    return new PartitionCopier(context, tail, blobs, group);
+  }
+
   /** Served time is the primary's to count. */
   @Override
   public void setReachable(boolean reachable) {}
@@ -220,7 +245,9 @@ public final class PartitionWriter extends LogWriter {
    */
   @Override
   void advance() {
+    copier().ifPresent(Copier::advance);
     if (phase == Phase.SERVING
+        && isOwnWriter()
         && tail.staged().prepared() == null
         && (ballot == null || !ballot.isFlushing())
         && !bulk.isFlushing()) {
@@ -271,7 +298,15 @@ public final class PartitionWriter extends LogWriter {
   private boolean isOvertaken(Attempt attempt) {
     Prepared pending = tail.staged().prepared();
     return (pending != null && pending.attempt().isAfter(attempt))
-        || (ballot != null && !attempt.isAfter(ballot.proposal().attempt()));
+        || latestAttempt().filter(latest -> !attempt.isAfter(latest)).isPresent();
+  }
+
+  private Optional<Attempt> latestAttempt() {
+    return ballot != null ? Optional.of(ballot.proposal().attempt()) : partitionCopier().flatMap(PartitionCopier::attempt);
+  }
+
+  private Optional<PartitionCopier> partitionCopier() {
+    return copier().map(PartitionCopier.class::cast);
   }
 
   private void publish(Round round) {
@@ -298,7 +333,9 @@ public final class PartitionWriter extends LogWriter {
     shares.endRound(round, settledBy(round));
     endBallot();
     bulk.endTurn();
-    if (!Objects.equals(nextSchema, tail.staged().nextSchema())) {
+    partitionCopier().ifPresent(PartitionCopier::onPublished);
+    takeUpRole();
+    if (!Objects.equals(nextSchema, tail.staged().nextSchema()) || !isOwnWriter()) {
       // What was indexed ahead would lack the edition that this partition is to report as done.
       bulk.dropAll();
     }

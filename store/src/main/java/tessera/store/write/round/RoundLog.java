@@ -1,5 +1,11 @@
 package tessera.store.write.round;
 
+import tessera.store.round.RoundMark;
+import tessera.store.round.RoundsEnd;
+import java.util.stream.IntStream;
+import tessera.store.id.Epoch;
+import tessera.store.id.Lineage;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -20,7 +26,7 @@ import tessera.store.round.Builders;
 import tessera.store.round.Round;
 
 /** The rounds in the primary's log: it adds them, trims them, and says when there are too many. */
-final class RoundLog {
+public final class RoundLog {
   private final LogTail tail;
   private final Builders builders;
   private final LongSupplier servedMillis;
@@ -32,7 +38,7 @@ final class RoundLog {
     this.servedMillis = servedMillis;
   }
 
-  Attempt newAttempt() {
+  public Attempt newAttempt() {
     attempts++;
     return lastAttempt();
   }
@@ -42,7 +48,7 @@ final class RoundLog {
   }
 
   /** Whether every round that is logged is committed, so that builders may judge on top of it. */
-  boolean isCommitted() {
+  public boolean isCommitted() {
     return tail.committed().round() == tail.staged().round();
   }
 
@@ -56,9 +62,13 @@ final class RoundLog {
 
   /** Where an empty round ends. The first after a forced recovery passes all seqs given up. */
   long endOfEmptyRound() {
+    return endOfEmptyRound(tail.staged().lineage().tokenEpoch(tail.staged().id().epoch()));
+  }
+
+  private long endOfEmptyRound(Epoch epoch) {
     Manifest staged = tail.staged();
-    return SeqJump.isForcedBetween(staged.history().lastRoundEpoch(), staged.id().epoch())
-        ? SeqJump.BY_EPOCH.openingSeq(staged.id().epoch(), staged.seq())
+    return SeqJump.isForcedBetween(staged.history().lastRoundEpoch(), epoch)
+        ? SeqJump.BY_EPOCH.openingSeq(epoch, staged.seq())
         : staged.seq();
   }
 
@@ -84,23 +94,40 @@ final class RoundLog {
     return next(newAttempt(), List.of(), lastSeq, config, keys);
   }
 
+  /** A round that changes the cluster's role. */
+  public Edit turn(Lineage lineage) {
+    Manifest staged = tail.staged();
+    Epoch epoch = lineage.tokenEpoch(staged.id().epoch());
+    Round round = round(newAttempt(), List.of(), endOfEmptyRound(epoch), servedMillis.getAsLong(), null);
+    return new Edit.Decide(round.withMark(new RoundMark(epoch, false, lineage)), Optional.empty(), publishedEverywhere());
+  }
+
+  /**
+   * A round that takes every group to the end of one of the source's. The round before it is kept,
+   * since after an image the epochs may no longer show that a partition which has that is in line.
+   */
+  public Edit decideCopy(Attempt attempt, RoundsEnd ofSource, Edit.Copy own) {
+    Manifest staged = tail.staged();
+    List<Integer> all = IntStream.range(0, builders.all().size()).boxed().toList();
+    Round round = round(attempt, all, ofSource.seq(), staged.servedMillis(), null);
+    return new Edit.DecideCopy(round.withMark(new RoundMark(ofSource.epoch(), true, null)), own, Math.max(0, publishedEverywhere() - 1));
+  }
+
   private Edit next(
       Attempt attempt,
       List<Integer> prepared,
       long lastSeq,
       @Nullable Config config,
       Optional<Part> keys) {
+    Lineage lineage = tail.staged().lineage();
+    RoundMark mark = lineage.epochOffset() == 0 ? null : new RoundMark(lineage.tokenEpoch(attempt.epoch()), false, null);
+    Round round = round(attempt, prepared, lastSeq, servedMillis.getAsLong(), config);
+    return new Edit.Decide(round.withMark(mark), keys, publishedEverywhere());
+  }
+
+  private Round round(Attempt attempt, List<Integer> prepared, long lastSeq, long millis, @Nullable Config config) {
     Manifest staged = tail.staged();
-    Round round =
-        new Round(
-            staged.round() + 1,
-            attempt,
-            staged.seq() + 1,
-            lastSeq,
-            servedMillis.getAsLong(),
-            prepared,
-            config);
-    return new Edit.Decide(round, keys, publishedEverywhere());
+    return new Round(staged.round() + 1, attempt, staged.seq() + 1, lastSeq, millis, prepared, config);
   }
 
   private long publishedEverywhere() {

@@ -178,6 +178,10 @@ public final class RoundRunner implements BatchLogger {
     run.lookUpKeys();
   }
 
+  public RoundLog log() {
+    return log;
+  }
+
   public BulkWorker newBulkWorker() {
     return new BulkRounds(context.jobs(), builders, this, intake, log);
   }

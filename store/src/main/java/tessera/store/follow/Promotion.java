@@ -1,0 +1,33 @@
+package tessera.store.follow;
+
+import java.util.Optional;
+import tessera.store.id.Lineage;
+
+/**
+ * One cluster's side of a planned promotion, in the group that orders writes. The follower's
+ * primary sends its {@link #ask} every so often, and the owner's answers with its committed lineage.
+ * Both may be lost, late or repeated.
+ */
+public interface Promotion {
+  /**
+   * @param follower its cluster id
+   * @param copied the lineage that all its groups have committed. If that is a fence for it, this
+   *     says that it is ready, and otherwise that it wants one.
+   */
+  record Ask(long follower, Lineage copied) {}
+
+  /** On a follower: what it has to say, if anything. It wants a fence only if {@code isWanted}. */
+  Optional<Ask> ask(boolean isWanted);
+
+  /** On the owner. */
+  void onAsk(Ask ask);
+
+  /** On the old owner: its release, once all its groups have committed that. */
+  Optional<Lineage> release();
+
+  /** On a follower: takes over, if this is the release of the fence that it holds. */
+  void onRelease(Lineage release);
+
+  /** Whether it refuses writes for a promotion, so that they had better wait. */
+  boolean holdsWrites();
+}

@@ -1,0 +1,142 @@
+package tessera.store.write.copy;
+
+import java.util.OptionalLong;
+import tessera.store.manifest.Manifest;
+import tessera.store.blob.BlobStore;
+import tessera.store.context.StoreContext;
+import tessera.store.log.LogRecord;
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.store.manifest.LogTail;
+import tessera.store.log.Edit;
+import tessera.store.round.Vote;
+import tessera.store.id.GroupId;
+import java.util.ArrayList;
+import tessera.store.round.RoundsEnd;
+import tessera.store.manifest.Prepared;
+import tessera.store.round.Attempt;
+import org.jspecify.annotations.Nullable;
+import tessera.store.log.RecordTooLargeException;
+import tessera.store.round.CopyGoal;
+import tessera.store.round.Round;
+import java.util.Optional;
+
+/**
+ * Copies the log of one of the source's partitions, as far as its own primary proposes. It votes
+ * against a round that its stream does not lead to, or that is too large for one record.
+ */
+public final class PartitionCopier extends Copier {
+  /** The latest attempt at the next round. */
+  private static final class Ballot {
+    final Attempt attempt;
+    final CopyGoal goal;
+    final Consumer<Vote> onVote;
+    boolean isLogged;
+    @Nullable Vote vote;
+
+    Ballot(Attempt attempt, CopyGoal goal, Consumer<Vote> onVote) {
+      this.attempt = attempt;
+      this.goal = goal;
+      this.onVote = onVote;
+    }
+
+    void cast(boolean prepared) {
+      vote = new Vote(attempt, prepared, List.of());
+      onVote.accept(vote);
+    }
+  }
+
+  private @Nullable Ballot ballot;
+
+  public PartitionCopier(StoreContext context, LogTail tail, BlobStore blobs, GroupId group) {
+    super(context, tail, blobs, group);
+  }
+
+  /** The attempt is after any other that this log or this leader knows of. */
+  public void propose(Attempt attempt, CopyGoal goal, Consumer<Vote> onVote) {
+    ballot = new Ballot(attempt, goal, onVote);
+    if (goal.byImage()) {
+      queue.askForImage(OptionalLong.of(goal.ofSource().round()));
+    } else if (queue.wantsImage()) {
+      queue.restart();
+    }
+    advance();
+  }
+
+  public Optional<Attempt> attempt() {
+    return Optional.ofNullable(ballot).map(latest -> latest.attempt);
+  }
+
+  public Optional<Vote> vote() {
+    return Optional.ofNullable(ballot).map(latest -> latest.vote);
+  }
+
+  public void onPublished() {
+    ballot = null;
+    queue.onApplied();
+  }
+
+  @Override
+  void step() {
+    logBetweenRounds();
+    Ballot open = ballot;
+    if (open == null || open.vote != null) {
+      return;
+    }
+    if (open.isLogged) {
+      Prepared committed = tail.committed().prepared();
+      if (committed != null && committed.attempt().equals(open.attempt)) {
+        open.cast(true);
+      }
+    } else if (queue.isBroken()) {
+      open.cast(false);
+    } else if (open.goal.byImage()) {
+      prepareImage(open);
+    } else {
+      prepareRecords(open);
+    }
+  }
+
+  private void prepareImage(Ballot open) {
+    if (queue.isImageReady()) {
+      Manifest image = queue.outline().orElseThrow();
+      if (image.roundsEnd().equals(open.goal.ofSource())) {
+        prepare(open, queue.imageParcel(image.lineage().timeline()));
+      } else {
+        queue.breakOff();
+        open.cast(false);
+      }
+    }
+  }
+
+  private void prepareRecords(Ballot open) {
+    RoundsEnd goal = open.goal.ofSource();
+    List<LogRecord> records = new ArrayList<>();
+    for (LogRecord record : queue.all().toList()) {
+      if (!queue.isReady(record)) {
+        return;
+      }
+      records.add(record);
+      if (record.edit() instanceof Edit.Publish(Round round, _, _) && round.number() >= goal.round()) {
+        if (RoundsEnd.of(round).equals(goal)) {
+          prepare(open, queue.parcelOf(records));
+        } else {
+          open.cast(false);
+        }
+        return;
+      }
+    }
+    if (queue.isFull()) {
+      open.cast(false);
+    }
+  }
+
+  private void prepare(Ballot open, Parcel parcel) {
+    try {
+      tail.prepare(open.attempt, parcel.copy(), parcel.inlineParts());
+      open.isLogged = true;
+    } catch (RecordTooLargeException tooLarge) {
+      open.cast(false);
+    }
+  }
+}

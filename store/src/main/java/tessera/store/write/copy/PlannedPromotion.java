@@ -1,0 +1,174 @@
+package tessera.store.write.copy;
+
+import tessera.store.round.Builders;
+import java.time.Duration;
+import tessera.store.follow.Promotion;
+import tessera.store.config.Formats;
+import java.util.Locale;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.store.manifest.LogTail;
+import tessera.store.log.Edit;
+import tessera.store.write.round.RoundLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Optional;
+import tessera.store.id.Lineage;
+import tessera.store.context.StoreContext;
+import tessera.store.env.DiskFullException;
+
+/**
+ * Logs the changes of role in a planned promotion. The owner alone decides: it fences itself, and
+ * then releases or resumes. The follower takes over only when it is told of the release.
+ */
+public final class PlannedPromotion implements Promotion {
+  private static final Logger LOG = LoggerFactory.getLogger(PlannedPromotion.class);
+
+  /** Writes wait for no longer than this, for their own drain and then for the follower's. */
+  private static final Duration HOLD = Duration.ofSeconds(3);
+
+  /** What it needs of its writer. */
+  public interface Writer {
+    boolean isServing();
+
+    /** Ends what would take long, and says whether all else that it took has been committed. */
+    boolean drain();
+
+    /** A change of role has been logged. */
+    void onTurn();
+  }
+
+  private final StoreContext context;
+  private final LogTail tail;
+  private final long clusterId;
+  private final Builders builders;
+  private final @Nullable RoundLog rounds;
+  private final Writer writer;
+
+  /** The follower for which it is draining, or 0. */
+  private long drainingFor;
+
+  private long heldSinceNanos;
+
+  /** {@code rounds} is null with one partition. */
+  public PlannedPromotion(StoreContext context, LogTail tail, long clusterId, Builders builders, @Nullable RoundLog rounds, Writer writer) {
+    this.context = context;
+    this.tail = tail;
+    this.clusterId = clusterId;
+    this.builders = builders;
+    this.rounds = rounds;
+    this.writer = writer;
+  }
+
+  @Override
+  public Optional<Ask> ask(boolean isWanted) {
+    Lineage own = lineage();
+    if (own.role() != Lineage.Role.FOLLOWING || !isSettled()) {
+      return Optional.empty();
+    }
+    boolean asks =
+        own.heir() == clusterId
+            ? isPublishedEverywhere()
+            : isWanted && builders.all().stream().allMatch(Builders.Builder::isAvailable);
+    return asks ? Optional.of(new Ask(clusterId, own)) : Optional.empty();
+  }
+
+  @Override
+  public void onAsk(Ask ask) {
+    Lineage own = lineage();
+    Lineage theirs = ask.copied();
+    if (!isSettled() || theirs.timeline() != own.timeline() || !theirs.turn().equals(own.turn())) {
+      return;
+    }
+    if (own.takesWrites() && drainingFor == 0 && tail.committed().config().formats().hasLog(Formats.SIXTH_LOG)) {
+      drainingFor = ask.follower();
+      heldSinceNanos = context.jobs().nanos();
+      advance();
+    } else if (isOwnFence(own) && own.heir() == ask.follower() && theirs.heir() == own.heir()) {
+      turn(new Lineage(Lineage.Role.FOLLOWING, own.historyId(), own.timeline() + 1, own.epochOffset(), own.turn(), own.heir()));
+    }
+  }
+
+  /** A forced recovery keeps every round that a partition has. */
+  @Override
+  public Optional<Lineage> release() {
+    Lineage own = tail.committed().lineage();
+    boolean awaitsTake = own.role() == Lineage.Role.FOLLOWING && own.heir() != 0 && own.heir() != clusterId;
+    return awaitsTake && isPublishedEverywhere() ? Optional.of(own) : Optional.empty();
+  }
+
+  @Override
+  public void onRelease(Lineage release) {
+    Lineage own = lineage();
+    if (isSettled()
+        && own.role() == Lineage.Role.FOLLOWING
+        && own.heir() == clusterId
+        && release.timeline() == own.timeline() + 1
+        && release.turn().equals(own.turn())) {
+      long offset = tail.staged().tokenEpoch().next().value() - tail.nextId().epoch().value();
+      turn(new Lineage(Lineage.Role.OPEN, own.historyId(), release.timeline(), offset, tail.nextId(), 0));
+    }
+  }
+
+  @Override
+  public boolean holdsWrites() {
+    return drainingFor != 0 || lineage().role() == Lineage.Role.FENCED;
+  }
+
+  /** Fences once it has drained, and takes writes again when it has held them for too long. */
+  public void advance() {
+    if (!holdsWrites() || !writer.isServing() || !tail.isSound()) {
+      return;
+    }
+    Lineage own = lineage();
+    boolean isOverdue = context.jobs().nanos() - heldSinceNanos >= HOLD.toNanos();
+    if (own.role() == Lineage.Role.FENCED) {
+      if ((isOverdue || !isOwnFence(own)) && mayLogRound()) {
+        turnAsOwner(Lineage.Role.OPEN, 0);
+      }
+    } else if (isOverdue) {
+      drainingFor = 0;
+    } else if (writer.drain() && mayLogRound()) {
+      long follower = drainingFor;
+      drainingFor = 0;
+      turnAsOwner(Lineage.Role.FENCED, follower);
+    }
+  }
+
+  private Lineage lineage() {
+    return tail.staged().lineage();
+  }
+
+  /** Whether the last change of role is committed, so that it may be built on. */
+  private boolean isSettled() {
+    return writer.isServing() && tail.isSound() && lineage().equals(tail.committed().lineage());
+  }
+
+  /** A forced recovery may have taken the log back to a fence that it had ended. */
+  private boolean isOwnFence(Lineage own) {
+    return own.role() == Lineage.Role.FENCED && own.turn().epoch().equals(tail.nextId().epoch());
+  }
+
+  private boolean isPublishedEverywhere() {
+    return builders.all().stream().allMatch(each -> each.publishedRound() >= tail.committed().round());
+  }
+
+  private boolean mayLogRound() {
+    return builders.obstacle().isEmpty();
+  }
+
+  private void turnAsOwner(Lineage.Role role, long heir) {
+    Lineage own = lineage();
+    turn(new Lineage(role, own.historyIdOr(clusterId), own.timeline(), own.epochOffset(), tail.nextId(), heir));
+  }
+
+  private void turn(Lineage next) {
+    try {
+      tail.append(rounds == null ? new Edit.Turn(next) : rounds.turn(next), List.of());
+    } catch (DiskFullException evenWithBallast) {
+      return;
+    }
+    LOG.info("This cluster is {} in timeline {}, at seq {}", next.role().name().toLowerCase(Locale.ROOT), next.timeline(), tail.staged().seq());
+    writer.onTurn();
+  }
+}
