@@ -1,7 +1,5 @@
 package tessera.fuzz;
 
-import tessera.store.manifest.FollowState;
-
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.io.ByteArrayOutputStream;
@@ -32,6 +30,7 @@ import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.FollowState;
 import tessera.store.manifest.IndexState;
 import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
@@ -91,7 +90,8 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   round.number(),
                   List.of(round),
                   KeyLosses.at(3),
-                  new SourceOffsets(List.of(new SourceOffset(1, 2, 3))), FollowState.NONE),
+                  new SourceOffsets(List.of(new SourceOffset(1, 2, 3))),
+                  FollowState.NONE),
               new Manifest.Settings(
                   new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
                   Shop.SCHEMA,

@@ -1,9 +1,8 @@
 package tessera.store;
 
-import java.util.OptionalLong;
-
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.store.blob.BlobStore;
 import tessera.store.checkpoint.Backup;

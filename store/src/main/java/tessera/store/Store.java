@@ -1,14 +1,12 @@
 package tessera.store;
 
-import org.jspecify.annotations.Nullable;
-import tessera.store.id.Lineage;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
 import tessera.index.segment.SegmentCache;
 import tessera.store.blob.BlobStore;
@@ -22,6 +20,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
 import tessera.store.file.DataDirectory;
 import tessera.store.file.Jobs;
+import tessera.store.id.Lineage;
 import tessera.store.identity.CommitLimit;
 import tessera.store.identity.CommitMarker;
 import tessera.store.identity.IdentityFile;
@@ -195,7 +194,12 @@ public final class Store implements AutoCloseable {
    * @param builders none, unless this is the primary's group of several partitions
    */
   public StoreWriter lead(
-      Config initial, List<Long> ancestors, boolean forced, @Nullable Lineage recorded, Builders builders, Runnable onAppend) {
+      Config initial,
+      List<Long> ancestors,
+      boolean forced,
+      @Nullable Lineage recorded,
+      Builders builders,
+      Runnable onAppend) {
     current.requireNoWriter();
     SeqJump ifForced = identity.groupId().isPartitioned() ? SeqJump.BY_ROUND : SeqJump.BY_EPOCH;
     SeqJump jump = forced ? ifForced : SeqJump.NONE;
@@ -210,11 +214,12 @@ public final class Store implements AutoCloseable {
                     initial,
                     ancestors,
                     jump,
- recorded,
+                    recorded,
                     onAppend));
     LogWriter writer =
         identity.groupId().ordersWrites()
-            ? new EpochWriter(context, tail, kept, blobs, identity.clusterId(), identity.groupId(), builders)
+            ? new EpochWriter(
+                context, tail, kept, blobs, identity.clusterId(), identity.groupId(), builders)
             : new PartitionWriter(context, tail, kept, blobs, identity.groupId());
     current.leadWith(writer);
     return writer;
@@ -239,7 +244,7 @@ public final class Store implements AutoCloseable {
             config,
             ancestors,
             SeqJump.NONE,
- null,
+            null,
             () -> {});
     if (parent.isEmpty()) {
       tail.append(new Edit.Ancestors(List.of()), List.of());

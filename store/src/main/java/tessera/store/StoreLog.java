@@ -1,24 +1,23 @@
 package tessera.store;
 
-import tessera.store.id.StreamPosition;
-import tessera.store.follow.Export;
-import tessera.store.manifest.FollowState;
-
 import java.util.Optional;
 import tessera.index.io.CorruptDataException;
 import tessera.store.blob.BlobStore;
 import tessera.store.config.Formats;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
+import tessera.store.follow.Export;
 import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.id.StreamPosition;
 import tessera.store.identity.CommitLimit;
 import tessera.store.identity.CommitMarker;
 import tessera.store.identity.IdentityFile;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
 import tessera.store.log.RecordReader;
+import tessera.store.manifest.FollowState;
 import tessera.store.manifest.Manifest;
 import tessera.store.write.StoreWriter;
 
@@ -123,7 +122,8 @@ public final class StoreLog {
    */
   public void requireRoomUnderQuota(LogRecord record) {
     if (context.space().hasQuota()
-        && (record.edit().unwrapped() instanceof Edit.Commit || record.edit() instanceof Edit.Prepare)
+        && (record.edit().unwrapped() instanceof Edit.Commit
+            || record.edit() instanceof Edit.Prepare)
         && !current.manifestLog().fits(record.edit())) {
       context.space().refused();
       throw new DiskFullException("the log");

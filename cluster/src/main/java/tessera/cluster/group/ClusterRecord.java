@@ -1,7 +1,5 @@
 package tessera.cluster.group;
 
-import tessera.store.id.Lineage;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +9,7 @@ import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.Lineage;
 
 /**
  * The coordinator's compare-and-set record for one group. Only the roster changes, until a new

@@ -1,7 +1,5 @@
 package tessera.store.blob;
 
-import tessera.store.id.Lineage;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +25,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;

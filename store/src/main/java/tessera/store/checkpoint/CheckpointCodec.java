@@ -1,8 +1,5 @@
 package tessera.store.checkpoint;
 
-import tessera.store.manifest.FollowState;
-import tessera.store.segment.SegmentJournals;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -26,7 +23,6 @@ import tessera.index.LengthPrefixed;
 import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.PrefetchBatch;
-import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
@@ -36,9 +32,7 @@ import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.file.FileOutput;
 import tessera.store.file.HeaderFormat;
-import tessera.store.id.Epoch;
 import tessera.store.id.LogId;
-import tessera.store.id.LogPosition;
 import tessera.store.id.SourceOffsets;
 import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
@@ -47,6 +41,7 @@ import tessera.store.log.EditCodec;
 import tessera.store.log.HistoryCodec;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.FollowState;
 import tessera.store.manifest.IndexState;
 import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
@@ -56,6 +51,7 @@ import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
 import tessera.store.part.UnopenedPart;
+import tessera.store.segment.SegmentJournals;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -136,7 +132,11 @@ public final class CheckpointCodec {
 
   /** All that comes before a file's first part. */
   private record Outline(
-      Head head, EpochHistory history, CheckpointRounds rounds, FollowState following, Edit.@Nullable Prepare prepare) {
+      Head head,
+      EpochHistory history,
+      CheckpointRounds rounds,
+      FollowState following,
+      Edit.@Nullable Prepare prepare) {
     Manifest with(
         List<StoredSegment> segments,
         List<KeyRun> keyRuns,
@@ -156,7 +156,8 @@ public final class CheckpointCodec {
               rounds.last(),
               rounds.untrimmed(),
               keyLosses,
-              offsets, following),
+              offsets,
+              following),
           head.settings,
           new IndexState(
               ofKind(PartId.Kind.SEGMENT, segments),
@@ -269,7 +270,11 @@ public final class CheckpointCodec {
   }
 
   /** See {@link tessera.store.manifest.ImageReader}. */
-  public static Manifest readCopied(Extent checkpoint, Function<Part, Extent> places, Function<Part, @Nullable SegmentJournals> journals, LostParts leftOut) {
+  public static Manifest readCopied(
+      Extent checkpoint,
+      Function<Part, Extent> places,
+      Function<Part, @Nullable SegmentJournals> journals,
+      LostParts leftOut) {
     return readImage(bodyOf(checkpoint), places, journals, leftOut);
   }
 
@@ -280,7 +285,11 @@ public final class CheckpointCodec {
         .bytes();
   }
 
-  private static Manifest readImage(MemorySegment body, Function<Part, Extent> places, Function<Part, @Nullable SegmentJournals> journals, LostParts lostParts) {
+  private static Manifest readImage(
+      MemorySegment body,
+      Function<Part, Extent> places,
+      Function<Part, @Nullable SegmentJournals> journals,
+      LostParts lostParts) {
     Locator locator =
         new Locator() {
           @Override
@@ -377,7 +386,11 @@ public final class CheckpointCodec {
       Part part = Part.read(in);
       Optional<Extent> place = readPlace(in, part, locator, lostParts);
       if (place.isPresent()) {
-        segments.add(readSegment(in, StoredSegment.open(part, place.get(), locator.loadedJournals(part), head.settings.schema())));
+        segments.add(
+            readSegment(
+                in,
+                StoredSegment.open(
+                    part, place.get(), locator.loadedJournals(part), head.settings.schema())));
       } else {
         skipChanges(in);
       }

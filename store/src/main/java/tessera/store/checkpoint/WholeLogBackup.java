@@ -1,7 +1,5 @@
 package tessera.store.checkpoint;
 
-import tessera.store.manifest.ImageReader;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +23,7 @@ import tessera.store.file.Extent;
 import tessera.store.file.FileLease;
 import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
+import tessera.store.manifest.ImageReader;
 import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.ManifestLog;
@@ -170,10 +169,10 @@ public final class WholeLogBackup {
   }
 
   private final class ReopenedParts implements Replay.Parts {
-  @Override
-  public ImageReader images() {
-    return CheckpointCodec::readCopied;
-  }
+    @Override
+    public ImageReader images() {
+      return CheckpointCodec::readCopied;
+    }
 
     @Override
     public Extent locate(LogRecord record, Part part) {

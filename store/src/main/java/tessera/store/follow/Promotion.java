@@ -5,11 +5,13 @@ import tessera.store.id.Lineage;
 
 /**
  * One cluster's side of a planned promotion, in the group that orders writes. The follower's
- * primary sends its {@link #ask} every so often, and the owner's answers with its committed lineage.
- * Both may be lost, late or repeated.
+ * primary sends its {@link #ask} every so often, and the owner's answers with its committed
+ * lineage. Both may be lost, late or repeated.
  */
 public interface Promotion {
   /**
+   * What a follower says.
+   *
    * @param follower its cluster id
    * @param copied the lineage that all its groups have committed. If that is a fence for it, this
    *     says that it is ready, and otherwise that it wants one.

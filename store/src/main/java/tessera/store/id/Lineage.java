@@ -20,7 +20,6 @@ public record Lineage(
   /** Of a cluster that has never followed, and never been fenced. */
   public static final Lineage FIRST = new Lineage(Role.OPEN, 0, 0, 0, LogId.START, 0);
 
-
   /** Of a follower that has no state of this timeline yet. */
   public static Lineage copying(long historyId, long timeline) {
     return new Lineage(Role.COPYING, historyId, timeline, 0, LogId.START, 0);

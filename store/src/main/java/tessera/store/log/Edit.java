@@ -1,16 +1,15 @@
 package tessera.store.log;
 
-import tessera.store.id.StreamPosition;
-import tessera.store.id.Lineage;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.index.updates.PatchSet;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogPosition;
 import tessera.store.id.SourceOffsets;
+import tessera.store.id.StreamPosition;
 import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -52,7 +51,16 @@ public sealed interface Edit {
       case Decide decide -> decide.keys.isPresent() && decide.round.config() == null;
       case Copy copy -> copy.edits.stream().anyMatch(Edit::carriesData);
       case DecideCopy decided -> decided.copy.carriesData();
-      case Reclaim _, Configure _, Lead _, Ancestors _, Align _, Group _, Publish _, Offsets _, Turn _, Adopt _ ->
+      case Reclaim _,
+          Configure _,
+          Lead _,
+          Ancestors _,
+          Align _,
+          Group _,
+          Publish _,
+          Offsets _,
+          Turn _,
+          Adopt _ ->
           false;
     };
   }
@@ -286,8 +294,9 @@ public sealed interface Edit {
    * In a partition: holds a commit back until its round is published, and applies nothing. It
    * replaces any earlier attempt at that round.
    *
-   * @param commit holds the encoded {@link Commit}, whose seqs and time mean nothing, or in a follower a {@link Copy}. Being a part
-   *     keeps it off the heap, in all the old states that have it.
+   * @param commit holds the encoded {@link Commit}, whose seqs and time mean nothing, or in a
+   *     follower a {@link Copy}. Being a part keeps it off the heap, in all the old states that
+   *     have it.
    * @param segments those of that commit
    */
   record Prepare(long round, Attempt attempt, Part commit, List<Part> segments, long patchBytes)

@@ -1,9 +1,5 @@
 package tessera.store.log;
 
-import tessera.store.round.RoundMark;
-import tessera.store.id.StreamPosition;
-import tessera.store.id.Lineage;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -26,12 +22,15 @@ import tessera.store.config.PendingLag;
 import tessera.store.config.SynonymRules;
 import tessera.store.config.VersionFloor;
 import tessera.store.id.Epoch;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogPosition;
 import tessera.store.id.SourceOffsets;
+import tessera.store.id.StreamPosition;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
+import tessera.store.round.RoundMark;
 import tessera.store.round.SharedState;
 
 /**
@@ -294,7 +293,15 @@ public final class EditCodec {
     Config config = (has & HAS_CONFIG) == 0 ? null : readConfig(in, in.readByte());
     RoundMark mark = (has & HAS_MARK) == 0 ? null : RoundMark.read(in);
     return new Round(
-        number, attempt, firstSeq, lastSeq, servedMillis, List.copyOf(prepared), config, null, mark);
+        number,
+        attempt,
+        firstSeq,
+        lastSeq,
+        servedMillis,
+        List.copyOf(prepared),
+        config,
+        null,
+        mark);
   }
 
   private static void writeAttempt(DataOutput out, Attempt attempt) throws IOException {

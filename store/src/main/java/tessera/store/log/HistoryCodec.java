@@ -1,7 +1,5 @@
 package tessera.store.log;
 
-import tessera.store.id.LogId;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +7,7 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import tessera.store.config.AncestorCluster;
 import tessera.store.id.Epoch;
+import tessera.store.id.LogId;
 import tessera.store.round.InheritedTerm;
 import tessera.store.round.RoundTerm;
 

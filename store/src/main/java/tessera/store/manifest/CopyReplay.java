@@ -1,21 +1,21 @@
 package tessera.store.manifest;
 
-import java.util.function.Function;
-import tessera.store.part.Part;
-import tessera.store.log.LogRecord;
-import tessera.store.part.PartId;
-import tessera.store.file.Extent;
-import tessera.store.segment.SegmentJournals;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import tessera.store.log.Edit;
-import tessera.store.round.Round;
-import tessera.store.id.LogId;
-import tessera.index.io.CorruptDataException;
-import tessera.store.id.Lineage;
-import java.util.Map;
-
 import static java.util.stream.Collectors.toMap;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.index.io.CorruptDataException;
+import tessera.store.file.Extent;
+import tessera.store.id.Lineage;
+import tessera.store.id.LogId;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.round.Round;
+import tessera.store.segment.SegmentJournals;
 
 /**
  * Applies a follower's copies of its source's records, each as the source did. The follower keeps

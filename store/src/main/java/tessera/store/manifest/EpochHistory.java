@@ -1,14 +1,13 @@
 package tessera.store.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.store.config.AncestorCluster;
 import tessera.store.config.Formats;
 import tessera.store.id.Epoch;
@@ -26,14 +25,18 @@ import tessera.store.round.SharedState;
  *
  * @param roundTerms in a partitioned cluster, the primaries that logged its rounds. Seqs belong to
  *     these, so that all groups agree, and only records belong to the group's own terms.
- * @param ownTerms once it shares its history with another cluster, the first records of this log's epochs. The {@code terms} are then those of the seqs alone.
+ * @param ownTerms once it shares its history with another cluster, the first records of this log's
+ *     epochs. The {@code terms} are then those of the seqs alone.
  */
 public record EpochHistory(
-    List<Term> terms, List<AncestorCluster> ancestors, List<RoundTerm> roundTerms,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<LogId> ownTerms) {
+    List<Term> terms,
+    List<AncestorCluster> ancestors,
+    List<RoundTerm> roundTerms,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<LogId> ownTerms) {
   static final EpochHistory EMPTY = new EpochHistory(List.of(), List.of(), List.of());
 
-  public EpochHistory(List<Term> terms, List<AncestorCluster> ancestors, List<RoundTerm> roundTerms) {
+  public EpochHistory(
+      List<Term> terms, List<AncestorCluster> ancestors, List<RoundTerm> roundTerms) {
     this(terms, ancestors, roundTerms, null);
   }
 
@@ -121,7 +124,11 @@ public record EpochHistory(
   EpochHistory withOwn(LogId start) {
     return ownTerms == null
         ? this
-        : new EpochHistory(terms, ancestors, roundTerms, Stream.concat(ownTerms.stream(), Stream.of(start)).toList());
+        : new EpochHistory(
+            terms,
+            ancestors,
+            roundTerms,
+            Stream.concat(ownTerms.stream(), Stream.of(start)).toList());
   }
 
   EpochHistory withLogOf(EpochHistory other) {
@@ -182,7 +189,8 @@ public record EpochHistory(
     return new EpochHistory(
         state.inherited().isEmpty() ? terms : List.copyOf(aligned),
         state.ancestors(),
-        state.terms(), ownTerms);
+        state.terms(),
+        ownTerms);
   }
 
   /**
@@ -200,7 +208,8 @@ public record EpochHistory(
         clusterIds.stream()
             .map(id -> ancestor(id).orElse(new AncestorCluster(id, inherited)))
             .toList(),
-        roundTerms, ownTerms);
+        roundTerms,
+        ownTerms);
   }
 
   public List<Long> ancestorIds() {

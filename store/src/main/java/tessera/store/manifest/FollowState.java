@@ -1,13 +1,13 @@
 package tessera.store.manifest;
 
 import java.io.IOException;
-import tessera.store.log.LogRecord;
-import tessera.store.id.StreamPosition;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
-import tessera.store.id.LogId;
 import tessera.store.id.Lineage;
+import tessera.store.id.LogId;
+import tessera.store.id.StreamPosition;
+import tessera.store.log.LogRecord;
 
 /**
  * What one group's log knows of the other cluster in its history.
@@ -47,7 +47,9 @@ public record FollowState(
     return new FollowState(lineage, position, fence, beforeTake);
   }
 
-  /** A forced recovery may have lost the {@code TAKE} of this very fence, and the writes after it. */
+  /**
+   * A forced recovery may have lost the {@code TAKE} of this very fence, and the writes after it.
+   */
   FollowState withoutFence() {
     return new FollowState(lineage.withoutHeir(), copied, fence, beforeTake);
   }

@@ -1,10 +1,10 @@
 package tessera.store.manifest;
 
 import java.util.function.Function;
-import tessera.store.part.Part;
-import tessera.store.file.Extent;
-import tessera.store.segment.SegmentJournals;
 import org.jspecify.annotations.Nullable;
+import tessera.store.file.Extent;
+import tessera.store.part.Part;
+import tessera.store.segment.SegmentJournals;
 
 /** Opens the state in an image's checkpoint, whose format lies above this package. */
 @FunctionalInterface

@@ -51,7 +51,8 @@ public record LogState(
           0,
           List.of(),
           KeyLosses.NONE,
-          SourceOffsets.NONE, FollowState.NONE);
+          SourceOffsets.NONE,
+          FollowState.NONE);
 
   public LogState {
     keyRuns = List.copyOf(keyRuns);
@@ -73,15 +74,54 @@ public record LogState(
   }
 
   LogState withRounds(long last, List<Round> toPassOn) {
-    return new LogState(id, seq, turnoverBytes, servedMillis, reclaimed, history, group, keyRuns, last, toPassOn, keyLosses, offsets, following);
+    return new LogState(
+        id,
+        seq,
+        turnoverBytes,
+        servedMillis,
+        reclaimed,
+        history,
+        group,
+        keyRuns,
+        last,
+        toPassOn,
+        keyLosses,
+        offsets,
+        following);
   }
 
   LogState withFollowing(FollowState other) {
-    return new LogState(id, seq, turnoverBytes, servedMillis, reclaimed, history, group, keyRuns, round, untrimmed, keyLosses, offsets, other);
+    return new LogState(
+        id,
+        seq,
+        turnoverBytes,
+        servedMillis,
+        reclaimed,
+        history,
+        group,
+        keyRuns,
+        round,
+        untrimmed,
+        keyLosses,
+        offsets,
+        other);
   }
 
   /** This state of a source, in the log of a follower that had that one. */
   LogState inLog(LogState own, long ownTurnoverBytes, Edit.Reclaim ownReclaimed) {
-    return new LogState(own.id, seq, ownTurnoverBytes, servedMillis, ownReclaimed, history.withLogOf(own.history), own.group, keyRuns, own.round, own.untrimmed, keyLosses, offsets, own.following);
+    return new LogState(
+        own.id,
+        seq,
+        ownTurnoverBytes,
+        servedMillis,
+        ownReclaimed,
+        history.withLogOf(own.history),
+        own.group,
+        keyRuns,
+        own.round,
+        own.untrimmed,
+        keyLosses,
+        offsets,
+        own.following);
   }
 }

@@ -1,13 +1,10 @@
 package tessera.store.manifest;
 
-import org.jspecify.annotations.Nullable;
-import tessera.store.id.LogId;
-import tessera.store.id.Lineage;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.PatchSet;
 import tessera.store.config.Config;
@@ -16,6 +13,8 @@ import tessera.store.config.SizeLimits;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.id.Epoch;
+import tessera.store.id.Lineage;
+import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.identity.CommitLimit;
 import tessera.store.log.Edit;

@@ -1,7 +1,5 @@
 package tessera.store.manifest;
 
-import tessera.store.id.Lineage;
-
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
@@ -19,6 +17,7 @@ import tessera.index.text.Synonyms;
 import tessera.store.config.Config;
 import tessera.store.file.DataFile;
 import tessera.store.id.Epoch;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;

@@ -257,7 +257,8 @@ public final class ManifestLog {
     LogRecord record = log.read(before.position().next());
     requireWhatWasShown(record, before);
     boolean mergesSegments =
-        record.edit().unwrapped() instanceof Edit.Merge merge && merge.kind() == PartId.Kind.SEGMENT;
+        record.edit().unwrapped() instanceof Edit.Merge merge
+            && merge.kind() == PartId.Kind.SEGMENT;
     return new Step(
         Replay.apply(before, record, parts),
         record.bytes().length,

@@ -1,8 +1,5 @@
 package tessera.store.manifest;
 
-import tessera.store.round.RoundMark;
-import tessera.store.id.Lineage;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +15,7 @@ import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.SourceOffsets;
 import tessera.store.keys.KeyLosses;
@@ -34,6 +32,7 @@ import tessera.store.part.UnopenedPart;
 import tessera.store.round.Round;
 import tessera.store.round.RoundKeys;
 import tessera.store.round.RoundList;
+import tessera.store.round.RoundMark;
 import tessera.store.round.SharedState;
 import tessera.store.segment.SegmentJournals;
 import tessera.store.segment.StoredSegment;
@@ -92,7 +91,8 @@ public final class Replay {
   private FollowState following;
   private @Nullable Prepared prepared;
 
-  private Replay(Manifest before, LogRecord record, Edit edit, @Nullable LogId source, Parts parts) {
+  private Replay(
+      Manifest before, LogRecord record, Edit edit, @Nullable LogId source, Parts parts) {
     this.record = record;
     this.edit = edit;
     this.source = source;
@@ -139,7 +139,8 @@ public final class Replay {
     return new Replay(copied, record, record.edit(), null, parts).run(before.id());
   }
 
-  static Manifest applyCopy(Manifest before, LogRecord record, Edit edit, LogId source, Parts parts) {
+  static Manifest applyCopy(
+      Manifest before, LogRecord record, Edit edit, LogId source, Parts parts) {
     return new Replay(before, record, edit, source, parts).run(before.id());
   }
 
@@ -189,7 +190,8 @@ public final class Replay {
             round,
             untrimmed,
             keyLosses,
-            offsets, following),
+            offsets,
+            following),
         settings,
         new IndexState(segments, versions, deletesKeptFromMillis, prepared));
   }
@@ -410,9 +412,7 @@ public final class Replay {
 
   /** Finds a part of this record, or of the one that it publishes. */
   private Extent locate(Part part) {
-    return prepared != null
-            && edit instanceof Edit.Publish own
-            && !own.parts().contains(part)
+    return prepared != null && edit instanceof Edit.Publish own && !own.parts().contains(part)
         ? prepared.locate(part)
         : parts.locate(record, part);
   }
@@ -456,7 +456,8 @@ public final class Replay {
     }
     Epoch epoch = following.lineage().tokenEpoch((source == null ? record.id() : source).epoch());
     SeqJump jump = lead.jump() == SeqJump.BY_ROUND ? SeqJump.NONE : lead.jump();
-    EpochHistory.Term term = new EpochHistory.Term(new LogId(epoch, record.id().position()), seq, jump);
+    EpochHistory.Term term =
+        new EpochHistory.Term(new LogId(epoch, record.id().position()), seq, jump);
     history = history.with(term);
     seq = term.openingSeq();
     if (jump != SeqJump.NONE || (lead.jump() == SeqJump.BY_ROUND && hasSixthLog())) {

@@ -1,14 +1,13 @@
 package tessera.store.recovery;
 
-import tessera.store.manifest.ImageReader;
-import tessera.store.checkpoint.CheckpointCodec;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.file.Extent;
 import tessera.store.id.GroupId;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
+import tessera.store.manifest.ImageReader;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Replay;
 import tessera.store.part.Part;

@@ -1,7 +1,5 @@
 package tessera.store.recovery;
 
-import tessera.store.manifest.FollowState;
-
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +21,7 @@ import tessera.store.file.DataDirectory;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.keys.KeyRun;
+import tessera.store.manifest.FollowState;
 import tessera.store.manifest.IndexState;
 import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
@@ -210,7 +209,8 @@ public final class Repartition {
         /* round= */ 0,
         List.of(),
         first.log().keyLosses(),
-        first.log().offsets(), FollowState.NONE);
+        first.log().offsets(),
+        FollowState.NONE);
   }
 
   private Manifest read(Source source, DataDirectory directory, @Nullable AlignedImages aligned) {

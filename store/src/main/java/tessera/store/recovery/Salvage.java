@@ -1,12 +1,9 @@
 package tessera.store.recovery;
 
-import tessera.store.manifest.FollowState;
-import tessera.store.manifest.ImageReader;
-import tessera.store.checkpoint.CheckpointCodec;
-
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
@@ -18,6 +15,8 @@ import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
+import tessera.store.manifest.FollowState;
+import tessera.store.manifest.ImageReader;
 import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
@@ -65,7 +64,8 @@ public final class Salvage implements Replay.Parts {
             round,
             left.log().untrimmed(),
             KeyLosses.at(left.servedMillis()),
-            left.log().offsets(), FollowState.NONE),
+            left.log().offsets(),
+            FollowState.NONE),
         left.settings(),
         left.index());
   }

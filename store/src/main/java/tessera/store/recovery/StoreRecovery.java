@@ -143,7 +143,8 @@ public final class StoreRecovery {
     Log log = found.recover(checkpoint.manifest().id(), lastCheckpointBegun(diskId));
     log.needs().forEach(this::recover);
     ManifestLog manifestLog =
-        new ManifestLog(context, log, blobs, CheckpointCodec::readCopied, checkpoint.manifest(), kept::publish);
+        new ManifestLog(
+            context, log, blobs, CheckpointCodec::readCopied, checkpoint.manifest(), kept::publish);
     manifestLog.commit(found.knownCommitted());
     return new Maintenance(context, diskId, manifestLog, checkpoint, kept, blobs);
   }
@@ -220,7 +221,13 @@ public final class StoreRecovery {
     kept.revokeAll();
     blobs.forgetAll();
     ManifestLog empty =
-        new ManifestLog(context, Log.none(context), blobs, CheckpointCodec::readCopied, Manifest.EMPTY, kept::publish);
+        new ManifestLog(
+            context,
+            Log.none(context),
+            blobs,
+            CheckpointCodec::readCopied,
+            Manifest.EMPTY,
+            kept::publish);
     return new Maintenance(context, identity.diskId(), empty, Checkpoint.NONE, kept, blobs);
   }
 

@@ -1,7 +1,6 @@
 package tessera.store.round;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.BatchShare;
@@ -12,8 +11,12 @@ import tessera.index.listing.BatchShare;
  * @param prepares whether it must also commit what they would do, before it votes
  * @param copy in a follower, what it is to prepare in place of batches
  */
-public record Proposal(Attempt attempt, long round, boolean prepares, List<Entry> entries,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CopyGoal copy) {
+public record Proposal(
+    Attempt attempt,
+    long round,
+    boolean prepares,
+    List<Entry> entries,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CopyGoal copy) {
   public Proposal(Attempt attempt, long round, boolean prepares, List<Entry> entries) {
     this(attempt, round, prepares, entries, null);
   }

@@ -1,7 +1,6 @@
 package tessera.store.round;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.store.config.Config;
@@ -52,7 +51,8 @@ public record Round(
   }
 
   public Round withMark(@Nullable RoundMark other) {
-    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, keys, other);
+    return new Round(
+        number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, keys, other);
   }
 
   public Round withoutConfig() {
@@ -60,7 +60,8 @@ public record Round(
   }
 
   public Round withKeys(@Nullable RoundKeys other) {
-    return new Round(number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, other, mark);
+    return new Round(
+        number, attempt, firstSeq, lastSeq, servedMillis, prepared, config, other, mark);
   }
 
   public int keysBytes() {

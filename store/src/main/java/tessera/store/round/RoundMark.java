@@ -17,7 +17,9 @@ import tessera.store.id.Lineage;
 public record RoundMark(Epoch tokenEpoch, boolean isCopy, @Nullable Lineage turn) {
   public static RoundMark read(DataInput in) throws IOException {
     return new RoundMark(
-        new Epoch(in.readVLong()), in.readByte() != 0, in.readByte() == 0 ? null : Lineage.read(in));
+        new Epoch(in.readVLong()),
+        in.readByte() != 0,
+        in.readByte() == 0 ? null : Lineage.read(in));
   }
 
   public void write(DataOutput out) throws IOException {

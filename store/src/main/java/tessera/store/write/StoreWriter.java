@@ -1,14 +1,13 @@
 package tessera.store.write;
 
-import tessera.store.follow.Promotion;
-import java.util.Optional;
-import tessera.store.follow.SourceStream;
-
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.store.config.ConfigChange;
+import tessera.store.follow.Promotion;
+import tessera.store.follow.SourceStream;
 import tessera.store.id.LogPosition;
 import tessera.store.id.SourceOffsets;
 import tessera.store.part.Blob;

@@ -1,17 +1,17 @@
 package tessera.store.write.copy;
 
-import tessera.store.env.DiskFullException;
-import tessera.store.id.GroupId;
-import tessera.store.follow.SourceStream;
-import tessera.store.blob.BlobStore;
-import tessera.store.log.LogRecord;
 import java.util.List;
-import tessera.store.manifest.LogTail;
-import tessera.store.log.Edit;
 import tessera.index.io.CorruptDataException;
-import tessera.store.part.Blob;
+import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
+import tessera.store.env.DiskFullException;
+import tessera.store.follow.SourceStream;
+import tessera.store.id.GroupId;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
 import tessera.store.log.RecordTooLargeException;
+import tessera.store.manifest.LogTail;
+import tessera.store.part.Blob;
 
 /** Logs one group's copies, for as long as its cluster follows and its leader's epoch lasts. */
 public abstract sealed class Copier permits OrderingCopier, PartitionCopier {

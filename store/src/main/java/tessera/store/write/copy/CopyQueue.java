@@ -1,31 +1,31 @@
 package tessera.store.write.copy;
 
-import java.util.OptionalLong;
-import tessera.store.part.Part;
-import tessera.store.manifest.Manifest;
-import tessera.store.blob.BlobStore;
-import tessera.store.id.StreamPosition;
-import java.util.Set;
-import java.util.HashSet;
-import tessera.store.log.LogRecord;
-import java.util.List;
-import tessera.store.manifest.LogTail;
-import tessera.store.log.Edit;
-import tessera.store.part.Blob;
-import tessera.store.follow.SourceStream;
-import tessera.store.segment.CatchUpRound;
-import tessera.store.id.GroupId;
 import java.util.ArrayDeque;
-import tessera.store.part.PartId;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Deque;
-import tessera.store.checkpoint.Image;
-import java.util.Objects;
+import tessera.store.blob.BlobStore;
 import tessera.store.checkpoint.CheckpointCodec;
-import java.util.Optional;
-import java.util.stream.Stream;
+import tessera.store.checkpoint.Image;
+import tessera.store.follow.SourceStream;
+import tessera.store.id.GroupId;
+import tessera.store.id.StreamPosition;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.manifest.LogTail;
+import tessera.store.manifest.Manifest;
+import tessera.store.part.Blob;
+import tessera.store.part.Part;
+import tessera.store.part.PartId;
+import tessera.store.segment.CatchUpRound;
 
 /** The records or the image that have come from one group of the source, until they are logged. */
 final class CopyQueue implements SourceStream {

@@ -1,27 +1,27 @@
 package tessera.store.write.copy;
 
-import java.util.OptionalLong;
-import tessera.store.manifest.Manifest;
-import tessera.store.blob.BlobStore;
-import tessera.store.context.StoreContext;
-import tessera.store.round.Builders;
-import tessera.store.log.LogRecord;
-import java.util.List;
-import tessera.store.manifest.LogTail;
-import tessera.store.log.Edit;
-import tessera.store.round.Vote;
-import tessera.store.id.GroupId;
 import java.util.ArrayList;
-import tessera.store.round.RoundsEnd;
-import tessera.store.round.Attempt;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.store.round.Proposal;
+import tessera.store.blob.BlobStore;
+import tessera.store.context.StoreContext;
+import tessera.store.id.GroupId;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
 import tessera.store.log.RecordTooLargeException;
+import tessera.store.manifest.LogTail;
+import tessera.store.manifest.Manifest;
+import tessera.store.round.Attempt;
+import tessera.store.round.Builders;
 import tessera.store.round.CopyGoal;
+import tessera.store.round.Proposal;
+import tessera.store.round.RoundsEnd;
+import tessera.store.round.Vote;
 import tessera.store.write.round.RoundLog;
-import java.util.Objects;
 
 /**
  * Copies the log of the group that orders the source's writes. With partitions it decides each of
@@ -50,7 +50,13 @@ public final class OrderingCopier extends Copier {
   private int mostRecords = MOST_RECORDS;
 
   /** {@code rounds} is null with one partition. */
-  public OrderingCopier(StoreContext context, LogTail tail, BlobStore blobs, GroupId group, Builders builders, @Nullable RoundLog rounds) {
+  public OrderingCopier(
+      StoreContext context,
+      LogTail tail,
+      BlobStore blobs,
+      GroupId group,
+      Builders builders,
+      @Nullable RoundLog rounds) {
     super(context, tail, blobs, group);
     this.builders = builders;
     this.rounds = rounds;
@@ -83,7 +89,9 @@ public final class OrderingCopier extends Copier {
 
   private void onOutline(Manifest image) {
     Manifest staged = tail.staged();
-    if (image.lineage().timeline() < staged.lineage().timeline() || image.seq() < staged.seq() || (rounds != null && image.round() == 0)) {
+    if (image.lineage().timeline() < staged.lineage().timeline()
+        || image.seq() < staged.seq()
+        || (rounds != null && image.round() == 0)) {
       queue.breakOff();
     } else {
       LOG.info("Copying the source's snapshot {}", image.seq());
@@ -138,9 +146,11 @@ public final class OrderingCopier extends Copier {
     List<Vote> votes = builders.all().stream().flatMap(each -> each.vote().stream()).toList();
     if (!votes.stream().allMatch(Vote::prepared)) {
       giveUp(round);
-    } else if (builders.all().stream().anyMatch(each -> each.wasReplaced() && each.vote().isEmpty())) {
+    } else if (builders.all().stream()
+        .anyMatch(each -> each.wasReplaced() && each.vote().isEmpty())) {
       withdraw();
-    } else if (votes.size() == builders.all().size() && (!round.goal.byImage() || queue.isImageReady())) {
+    } else if (votes.size() == builders.all().size()
+        && (!round.goal.byImage() || queue.isImageReady())) {
       try {
         decide(round);
       } catch (RecordTooLargeException tooLarge) {
@@ -162,8 +172,11 @@ public final class OrderingCopier extends Copier {
 
   private void decide(Open round) {
     Parcel own =
-        outline == null ? queue.parcelOf(round.records) : queue.imageParcel(outline.lineage().timeline());
-    Edit decision = Objects.requireNonNull(rounds).decideCopy(round.attempt, round.goal.ofSource(), own.copy());
+        outline == null
+            ? queue.parcelOf(round.records)
+            : queue.imageParcel(outline.lineage().timeline());
+    Edit decision =
+        Objects.requireNonNull(rounds).decideCopy(round.attempt, round.goal.ofSource(), own.copy());
     tail.append(decision, own.inlineParts());
     queue.onApplied();
     outline = null;

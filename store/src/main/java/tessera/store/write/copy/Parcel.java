@@ -1,11 +1,11 @@
 package tessera.store.write.copy;
 
-import tessera.store.part.Part;
 import java.util.ArrayList;
-import tessera.store.log.LogRecord;
-import tessera.store.id.StreamPosition;
 import java.util.List;
+import tessera.store.id.StreamPosition;
 import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.part.Part;
 import tessera.store.round.Round;
 
 /**

@@ -1,25 +1,25 @@
 package tessera.store.write.copy;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import tessera.store.manifest.Manifest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
-import tessera.store.log.LogRecord;
-import java.util.List;
-import java.util.function.Consumer;
-import tessera.store.manifest.LogTail;
-import tessera.store.log.Edit;
-import tessera.store.round.Vote;
 import tessera.store.id.GroupId;
-import java.util.ArrayList;
-import tessera.store.round.RoundsEnd;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.log.RecordTooLargeException;
+import tessera.store.manifest.LogTail;
+import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Prepared;
 import tessera.store.round.Attempt;
-import org.jspecify.annotations.Nullable;
-import tessera.store.log.RecordTooLargeException;
 import tessera.store.round.CopyGoal;
 import tessera.store.round.Round;
-import java.util.Optional;
+import tessera.store.round.RoundsEnd;
+import tessera.store.round.Vote;
 
 /**
  * Copies the log of one of the source's partitions, as far as its own primary proposes. It votes
@@ -117,7 +117,8 @@ public final class PartitionCopier extends Copier {
         return;
       }
       records.add(record);
-      if (record.edit() instanceof Edit.Publish(Round round, _, _) && round.number() >= goal.round()) {
+      if (record.edit() instanceof Edit.Publish(Round round, _, _)
+          && round.number() >= goal.round()) {
         if (RoundsEnd.of(round).equals(goal)) {
           prepare(open, queue.parcelOf(records));
         } else {

@@ -1,21 +1,21 @@
 package tessera.store.write.copy;
 
-import tessera.store.round.Builders;
 import java.time.Duration;
-import tessera.store.follow.Promotion;
-import tessera.store.config.Formats;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.store.manifest.LogTail;
-import tessera.store.log.Edit;
-import tessera.store.write.round.RoundLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import tessera.store.id.Lineage;
+import tessera.store.config.Formats;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
+import tessera.store.follow.Promotion;
+import tessera.store.id.Lineage;
+import tessera.store.log.Edit;
+import tessera.store.manifest.LogTail;
+import tessera.store.round.Builders;
+import tessera.store.write.round.RoundLog;
 
 /**
  * Logs the changes of role in a planned promotion. The owner alone decides: it fences itself, and
@@ -51,7 +51,13 @@ public final class PlannedPromotion implements Promotion {
   private long heldSinceNanos;
 
   /** {@code rounds} is null with one partition. */
-  public PlannedPromotion(StoreContext context, LogTail tail, long clusterId, Builders builders, @Nullable RoundLog rounds, Writer writer) {
+  public PlannedPromotion(
+      StoreContext context,
+      LogTail tail,
+      long clusterId,
+      Builders builders,
+      @Nullable RoundLog rounds,
+      Writer writer) {
     this.context = context;
     this.tail = tail;
     this.clusterId = clusterId;
@@ -80,12 +86,21 @@ public final class PlannedPromotion implements Promotion {
     if (!isSettled() || theirs.timeline() != own.timeline() || !theirs.turn().equals(own.turn())) {
       return;
     }
-    if (own.takesWrites() && drainingFor == 0 && tail.committed().config().formats().hasLog(Formats.SIXTH_LOG)) {
+    if (own.takesWrites()
+        && drainingFor == 0
+        && tail.committed().config().formats().hasLog(Formats.SIXTH_LOG)) {
       drainingFor = ask.follower();
       heldSinceNanos = context.jobs().nanos();
       advance();
     } else if (isOwnFence(own) && own.heir() == ask.follower() && theirs.heir() == own.heir()) {
-      turn(new Lineage(Lineage.Role.FOLLOWING, own.historyId(), own.timeline() + 1, own.epochOffset(), own.turn(), own.heir()));
+      turn(
+          new Lineage(
+              Lineage.Role.FOLLOWING,
+              own.historyId(),
+              own.timeline() + 1,
+              own.epochOffset(),
+              own.turn(),
+              own.heir()));
     }
   }
 
@@ -93,7 +108,8 @@ public final class PlannedPromotion implements Promotion {
   @Override
   public Optional<Lineage> release() {
     Lineage own = tail.committed().lineage();
-    boolean awaitsTake = own.role() == Lineage.Role.FOLLOWING && own.heir() != 0 && own.heir() != clusterId;
+    boolean awaitsTake =
+        own.role() == Lineage.Role.FOLLOWING && own.heir() != 0 && own.heir() != clusterId;
     return awaitsTake && isPublishedEverywhere() ? Optional.of(own) : Optional.empty();
   }
 
@@ -106,7 +122,9 @@ public final class PlannedPromotion implements Promotion {
         && release.timeline() == own.timeline() + 1
         && release.turn().equals(own.turn())) {
       long offset = tail.staged().tokenEpoch().next().value() - tail.nextId().epoch().value();
-      turn(new Lineage(Lineage.Role.OPEN, own.historyId(), release.timeline(), offset, tail.nextId(), 0));
+      turn(
+          new Lineage(
+              Lineage.Role.OPEN, own.historyId(), release.timeline(), offset, tail.nextId(), 0));
     }
   }
 
@@ -150,7 +168,8 @@ public final class PlannedPromotion implements Promotion {
   }
 
   private boolean isPublishedEverywhere() {
-    return builders.all().stream().allMatch(each -> each.publishedRound() >= tail.committed().round());
+    return builders.all().stream()
+        .allMatch(each -> each.publishedRound() >= tail.committed().round());
   }
 
   private boolean mayLogRound() {
@@ -159,7 +178,14 @@ public final class PlannedPromotion implements Promotion {
 
   private void turnAsOwner(Lineage.Role role, long heir) {
     Lineage own = lineage();
-    turn(new Lineage(role, own.historyIdOr(clusterId), own.timeline(), own.epochOffset(), tail.nextId(), heir));
+    turn(
+        new Lineage(
+            role,
+            own.historyIdOr(clusterId),
+            own.timeline(),
+            own.epochOffset(),
+            tail.nextId(),
+            heir));
   }
 
   private void turn(Lineage next) {
@@ -168,7 +194,11 @@ public final class PlannedPromotion implements Promotion {
     } catch (DiskFullException evenWithBallast) {
       return;
     }
-    LOG.info("This cluster is {} in timeline {}, at seq {}", next.role().name().toLowerCase(Locale.ROOT), next.timeline(), tail.staged().seq());
+    LOG.info(
+        "This cluster is {} in timeline {}, at seq {}",
+        next.role().name().toLowerCase(Locale.ROOT),
+        next.timeline(),
+        tail.staged().seq());
     writer.onTurn();
   }
 }

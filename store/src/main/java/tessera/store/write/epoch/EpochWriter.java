@@ -1,12 +1,5 @@
 package tessera.store.write.epoch;
 
-import tessera.store.id.GroupId;
-import tessera.store.follow.Promotion;
-import tessera.store.write.copy.Copier;
-import tessera.store.write.copy.OrderingCopier;
-import tessera.store.write.round.RoundLog;
-import tessera.store.write.copy.PlannedPromotion;
-
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -20,6 +13,8 @@ import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.config.ConfigChange;
 import tessera.store.context.StoreContext;
+import tessera.store.follow.Promotion;
+import tessera.store.id.GroupId;
 import tessera.store.id.SourceOffsets;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.manifest.LogTail;
@@ -34,6 +29,9 @@ import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteRequest;
 import tessera.store.write.bulk.BulkTask;
 import tessera.store.write.bulk.BulkWorker;
+import tessera.store.write.copy.Copier;
+import tessera.store.write.copy.OrderingCopier;
+import tessera.store.write.copy.PlannedPromotion;
 import tessera.store.write.queue.BatchLogger;
 import tessera.store.write.queue.BatchReparser;
 import tessera.store.write.queue.BulkWriter;
@@ -43,6 +41,7 @@ import tessera.store.write.queue.OffsetWriter;
 import tessera.store.write.queue.PendingAnswers;
 import tessera.store.write.queue.Reconfigurer;
 import tessera.store.write.queue.WriteQueue;
+import tessera.store.write.round.RoundLog;
 import tessera.store.write.round.RoundRunner;
 import tessera.store.write.version.VersionFloorKeeper;
 import tessera.store.write.version.VersionSweeper;
@@ -110,11 +109,13 @@ public final class EpochWriter extends LogWriter {
         flusher instanceof RoundRunner runner ? runner.newBulkWorker() : bulkFlusher;
     this.bulk = new BulkWriter(context.jobs(), tail, queue, answers, worker, this::advance);
     this.rounds = flusher instanceof RoundRunner runner ? runner.log() : null;
-    this.promotion = new PlannedPromotion(context, tail, clusterId, builders, rounds, new Promoted());
+    this.promotion =
+        new PlannedPromotion(context, tail, clusterId, builders, rounds, new Promoted());
   }
 
   private long loggedMillis() {
-    return Math.max(tail.staged().servedMillis(), tail.staged().log().keyLosses().sharedBeforeMillis());
+    return Math.max(
+        tail.staged().servedMillis(), tail.staged().log().keyLosses().sharedBeforeMillis());
   }
 
   @Override
@@ -232,8 +233,11 @@ public final class EpochWriter extends LogWriter {
   public void raiseOffsets(SourceOffsets reached, Consumer<WriteOutcome> done) {
     Optional<String> obstacle =
         phase == Phase.SERVING ? builders.obstacle() : Optional.of("the primary is changing");
-    obstacle.or(() -> Optional.of(NOT_THE_OWNER).filter(_ -> !takesRequests())).ifPresentOrElse(
-        why -> offsets.refuse(UNAVAILABLE.because(why), done), () -> offsets.raise(reached, done));
+    obstacle
+        .or(() -> Optional.of(NOT_THE_OWNER).filter(_ -> !takesRequests()))
+        .ifPresentOrElse(
+            why -> offsets.refuse(UNAVAILABLE.because(why), done),
+            () -> offsets.raise(reached, done));
   }
 
   @Override

@@ -1,8 +1,5 @@
 package tessera.store.write.epoch;
 
-import tessera.store.follow.SourceStream;
-import tessera.store.write.copy.Copier;
-
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
@@ -18,6 +15,7 @@ import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
+import tessera.store.follow.SourceStream;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.manifest.LogTail;
@@ -30,6 +28,7 @@ import tessera.store.round.SharedState;
 import tessera.store.segment.StoredSegment;
 import tessera.store.write.StoreWriter;
 import tessera.store.write.bulk.BulkFlusher;
+import tessera.store.write.copy.Copier;
 import tessera.store.write.version.VersionFloorKeeper;
 import tessera.store.write.version.VersionSweeper;
 
@@ -172,7 +171,9 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   @Override
   public List<Blob> offers() {
-    return copier != null ? copier.offers() : Stream.concat(merges.offers().stream(), bulkFlusher.offer().stream()).toList();
+    return copier != null
+        ? copier.offers()
+        : Stream.concat(merges.offers().stream(), bulkFlusher.offer().stream()).toList();
   }
 
   @Override
@@ -330,7 +331,10 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   private void planMerges() {
     // Merges read the committed state.
-    if (phase == Phase.SERVING && tail.committed().isReadable() && isOwnWriter() && !tail.committed().lineage().follows()) {
+    if (phase == Phase.SERVING
+        && tail.committed().isReadable()
+        && isOwnWriter()
+        && !tail.committed().lineage().follows()) {
       boolean idle = context.jobs().nanos() - lastRequestNanos >= IDLE_AFTER.toNanos();
       merges.plan(reclaimPolicy().maxPinnedBytes(), idle && isDrained());
     }

@@ -1,10 +1,5 @@
 package tessera.store.write.epoch;
 
-import tessera.store.round.CopyGoal;
-import tessera.store.follow.Promotion;
-import tessera.store.write.copy.Copier;
-import tessera.store.write.copy.PartitionCopier;
-
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
@@ -26,6 +21,7 @@ import tessera.store.config.ConfigChange;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.env.SlowSteps;
+import tessera.store.follow.Promotion;
 import tessera.store.id.GroupId;
 import tessera.store.id.SourceOffsets;
 import tessera.store.log.SeqJump;
@@ -34,6 +30,7 @@ import tessera.store.manifest.Prepared;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.Attempt;
 import tessera.store.round.CommitPace;
+import tessera.store.round.CopyGoal;
 import tessera.store.round.KeptBatch;
 import tessera.store.round.LinesAhead;
 import tessera.store.round.PartitionReport;
@@ -43,6 +40,8 @@ import tessera.store.round.SharedState;
 import tessera.store.round.Vote;
 import tessera.store.write.Batch;
 import tessera.store.write.WriteOutcome;
+import tessera.store.write.copy.Copier;
+import tessera.store.write.copy.PartitionCopier;
 import tessera.store.write.round.Ballot;
 import tessera.store.write.round.BulkVoter;
 import tessera.store.write.round.ParsedShares;
@@ -110,7 +109,8 @@ public final class PartitionWriter extends LogWriter {
       return;
     }
     if (SeqJump.isForcedBetween(
-        tail.staged().history().lastRoundEpoch(), tail.staged().lineage().tokenEpoch(proposal.attempt().epoch()))) {
+        tail.staged().history().lastRoundEpoch(),
+        tail.staged().lineage().tokenEpoch(proposal.attempt().epoch()))) {
       // A forced primary begins with an empty round. In its place this log has one that was given
       // up.
       loss = "its log has a round that a forced recovery gave up";
@@ -302,7 +302,9 @@ public final class PartitionWriter extends LogWriter {
   }
 
   private Optional<Attempt> latestAttempt() {
-    return ballot != null ? Optional.of(ballot.proposal().attempt()) : partitionCopier().flatMap(PartitionCopier::attempt);
+    return ballot != null
+        ? Optional.of(ballot.proposal().attempt())
+        : partitionCopier().flatMap(PartitionCopier::attempt);
   }
 
   private Optional<PartitionCopier> partitionCopier() {

@@ -1,17 +1,14 @@
 package tessera.store.write.round;
 
-import tessera.store.round.RoundMark;
-import tessera.store.round.RoundsEnd;
-import java.util.stream.IntStream;
-import tessera.store.id.Epoch;
-import tessera.store.id.Lineage;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.config.Config;
+import tessera.store.id.Epoch;
+import tessera.store.id.Lineage;
 import tessera.store.keys.IdempotencyKey;
 import tessera.store.keys.KeyRunWriter;
 import tessera.store.keys.Receipt;
@@ -24,6 +21,8 @@ import tessera.store.part.PartId;
 import tessera.store.round.Attempt;
 import tessera.store.round.Builders;
 import tessera.store.round.Round;
+import tessera.store.round.RoundMark;
+import tessera.store.round.RoundsEnd;
 
 /** The rounds in the primary's log: it adds them, trims them, and says when there are too many. */
 public final class RoundLog {
@@ -98,8 +97,12 @@ public final class RoundLog {
   public Edit turn(Lineage lineage) {
     Manifest staged = tail.staged();
     Epoch epoch = lineage.tokenEpoch(staged.id().epoch());
-    Round round = round(newAttempt(), List.of(), endOfEmptyRound(epoch), servedMillis.getAsLong(), null);
-    return new Edit.Decide(round.withMark(new RoundMark(epoch, false, lineage)), Optional.empty(), publishedEverywhere());
+    Round round =
+        round(newAttempt(), List.of(), endOfEmptyRound(epoch), servedMillis.getAsLong(), null);
+    return new Edit.Decide(
+        round.withMark(new RoundMark(epoch, false, lineage)),
+        Optional.empty(),
+        publishedEverywhere());
   }
 
   /**
@@ -110,7 +113,10 @@ public final class RoundLog {
     Manifest staged = tail.staged();
     List<Integer> all = IntStream.range(0, builders.all().size()).boxed().toList();
     Round round = round(attempt, all, ofSource.seq(), staged.servedMillis(), null);
-    return new Edit.DecideCopy(round.withMark(new RoundMark(ofSource.epoch(), true, null)), own, Math.max(0, publishedEverywhere() - 1));
+    return new Edit.DecideCopy(
+        round.withMark(new RoundMark(ofSource.epoch(), true, null)),
+        own,
+        Math.max(0, publishedEverywhere() - 1));
   }
 
   private Edit next(
@@ -120,14 +126,19 @@ public final class RoundLog {
       @Nullable Config config,
       Optional<Part> keys) {
     Lineage lineage = tail.staged().lineage();
-    RoundMark mark = lineage.epochOffset() == 0 ? null : new RoundMark(lineage.tokenEpoch(attempt.epoch()), false, null);
+    RoundMark mark =
+        lineage.epochOffset() == 0
+            ? null
+            : new RoundMark(lineage.tokenEpoch(attempt.epoch()), false, null);
     Round round = round(attempt, prepared, lastSeq, servedMillis.getAsLong(), config);
     return new Edit.Decide(round.withMark(mark), keys, publishedEverywhere());
   }
 
-  private Round round(Attempt attempt, List<Integer> prepared, long lastSeq, long millis, @Nullable Config config) {
+  private Round round(
+      Attempt attempt, List<Integer> prepared, long lastSeq, long millis, @Nullable Config config) {
     Manifest staged = tail.staged();
-    return new Round(staged.round() + 1, attempt, staged.seq() + 1, lastSeq, millis, prepared, config);
+    return new Round(
+        staged.round() + 1, attempt, staged.seq() + 1, lastSeq, millis, prepared, config);
   }
 
   private long publishedEverywhere() {
