@@ -10,6 +10,8 @@ import tessera.store.segment.SegmentJournals;
 @FunctionalInterface
 public interface ImageReader {
   /**
+   * Throws if it is damaged.
+   *
    * @param places where each of its parts is
    * @param journals those that were loaded when a segment's file arrived, if any were
    * @param leftOut the parts that it is to go without
