@@ -14,11 +14,14 @@ import tessera.index.search.request.SearchAfter;
  */
 public final class GradedPage {
   private final RankOrder order;
+  private final Window window;
   private final TopGrades best;
   private final DocBatch batch;
   private final int firstWant;
 
-  public GradedPage(RankOrder order, int limit, DocBatch batch) {
+  public GradedPage(RankOrder order, Window window, DocBatch batch) {
+    int limit = window.lacking();
+    this.window = window;
     this.order = order;
     best = new TopGrades(limit);
     this.batch = batch;
@@ -33,11 +36,11 @@ public final class GradedPage {
     return place != null && place.key() > 0;
   }
 
-  public List<Hit> collect(List<MatchTiers.Near> parts, @Nullable SearchAfter after) {
+  public void collect(List<MatchTiers.Near> parts, @Nullable SearchAfter after) {
     for (MatchTiers.Near part : parts) {
       scan(part, after);
     }
-    return best.inOrder();
+    best.addTo(window);
   }
 
   private void scan(MatchTiers.Near part, @Nullable SearchAfter after) {

@@ -62,10 +62,22 @@ final class MatchWindow {
     return starts;
   }
 
-  void addTo(List<Hit> page, boolean lowerTier) {
-    RankedDocs sorted = RankedDocs.of(parts, new int[ends.length], ends);
-    for (int i = 0; i < Math.min(wanted, endSum); i++) {
-      page.add(new Hit(0, lowerTier, parts.get(sorted.part(i)).plan.live(), sorted.doc(i)));
+  void addTo(Window window, long key, boolean lowerTier) {
+    if (window.isOrdered) {
+      RankedDocs sorted = RankedDocs.of(parts, new int[ends.length], ends);
+      for (int i = 0; i < Math.min(wanted, endSum); i++) {
+        window.add(
+            window.slotOf(parts.get(sorted.part(i)).plan.live()), sorted.doc(i), key, lowerTier);
+      }
+      return;
+    }
+    int[] taken = cut();
+    for (int i = 0; i < taken.length; i++) {
+      Matches part = parts.get(i);
+      int slot = taken[i] == 0 ? 0 : window.slotOf(part.plan.live());
+      for (int index = 0; index < taken[i]; index++) {
+        window.add(slot, part.known(index), key, lowerTier);
+      }
     }
   }
 

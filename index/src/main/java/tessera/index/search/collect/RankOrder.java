@@ -90,9 +90,9 @@ public final class RankOrder {
     }
   }
 
-  /** Adds the first so many matches to a page. */
-  void addFirst(List<Matches> parts, int count, boolean lowerTier, List<Hit> page) {
-    window(parts, count, true).addTo(page, lowerTier);
+  /** Adds as many of the first matches as a window lacks. */
+  void addFirst(List<Matches> parts, long key, boolean lowerTier, Window into) {
+    window(parts, into.lacking(), into.isOrdered).addTo(into, key, lowerTier);
   }
 
   /** For each part, its first doc after a place. */

@@ -11,25 +11,23 @@ import tessera.index.search.request.SearchAfter;
 public final class RankedPage {
   private final RankOrder order;
   private final List<Matches> parts;
-  private final int limit;
+  private final Window window;
   private final DocBatch batch;
-  private final List<Hit> hits = new ArrayList<>();
 
-  public RankedPage(RankOrder order, List<Matches> parts, int limit, DocBatch batch) {
+  public RankedPage(RankOrder order, List<Matches> parts, Window window, DocBatch batch) {
     this.order = order;
     this.parts = parts;
-    this.limit = limit;
+    this.window = window;
     this.batch = batch;
   }
 
-  public List<Hit> inOneTier(@Nullable SearchAfter after) {
+  public void inOneTier(long key, @Nullable SearchAfter after) {
     int[] starts = starts(after);
     List<Matches> rest = new ArrayList<>(parts.size());
     for (int i = 0; i < parts.size(); i++) {
       rest.add(parts.get(i).from(starts[i]));
     }
-    order.addFirst(rest, limit, false, hits);
-    return hits;
+    order.addFirst(rest, key, false, window);
   }
 
   /**
@@ -37,20 +35,20 @@ public final class RankedPage {
    *
    * @param needsTiers whether each hit must say its tier, even if it is the only one
    */
-  public List<Hit> headlineFirst(@Nullable SearchAfter after, boolean needsTiers) {
-    if (!needsTiers && after == null && limit > 1 && hasOneMatchAtMost()) {
+  public void headlineFirst(@Nullable SearchAfter after, boolean needsTiers) {
+    if (!needsTiers && after == null && window.lacking() > 1 && hasOneMatchAtMost()) {
       // Its tier would matter only to its order, or to the place after a full page.
-      return inOneTier(null);
+      inOneTier(0, null);
+      return;
     }
     boolean resumesLower = after != null && after.lowerTier();
     @Nullable Matches[] upper = new Matches[parts.size()];
     if (!resumesLower) {
       addUpperTier(starts(after), upper);
     }
-    if (hits.size() < limit) {
+    if (window.lacking() > 0) {
       addLowerTier(starts(resumesLower ? after : null), upper);
     }
-    return hits;
   }
 
   private void addUpperTier(int[] starts, @Nullable Matches[] upper) {
@@ -62,7 +60,7 @@ public final class RankedPage {
         tier.add(inHeadline);
       }
     }
-    order.addFirst(tier, limit, false, hits);
+    order.addFirst(tier, 0, false, window);
   }
 
   private void addLowerTier(int[] starts, @Nullable Matches[] upper) {
@@ -70,7 +68,7 @@ public final class RankedPage {
     for (int i = 0; i < parts.size(); i++) {
       tier.add(parts.get(i).outsideHeadline(starts[i], upper[i], batch));
     }
-    order.addFirst(tier, limit - hits.size(), true, hits);
+    order.addFirst(tier, 0, true, window);
   }
 
   private int[] starts(@Nullable SearchAfter after) {

@@ -90,7 +90,10 @@ final class TopGrades {
       return null;
     }
     if (limit <= MAX_BOUNDED && grades[groups.size() - 1] == grade) {
-      return inOrder().getLast();
+      Group last = groups.getLast();
+      int place = limit - (count - last.count) - 1;
+      RankedDocs sorted = sorted(last);
+      return new Hit(grade, false, segments.get(sorted.part(place)), sorted.doc(place));
     }
     Group last = groups.getLast();
     int needed = limit - (count - last.count);
@@ -100,20 +103,26 @@ final class TopGrades {
             grades[groups.size() - 1], false, segments.get(last.runs[0]), last.docs[needed - 1]);
   }
 
-  List<Hit> inOrder() {
+  void addTo(Window window) {
+    for (int i = 0; i < groups.size(); i++) {
+      Group group = groups.get(i);
+      int taken = Math.min(group.count, window.lacking());
+      RankedDocs sorted = window.isOrdered || taken < group.count ? sorted(group) : null;
+      for (int place = 0, run = -1, slot = 0; place < taken; place++) {
+        int next = sorted == null ? group.runs[place] : sorted.part(place);
+        slot = next == run ? slot : window.slotOf(segments.get(next));
+        run = next;
+        window.add(slot, sorted == null ? group.docs[place] : sorted.doc(place), grades[i], false);
+      }
+    }
+  }
+
+  private RankedDocs sorted(Group group) {
     Segment[] byRun = new Segment[segments.size()];
     for (int run = 0; run < byRun.length; run++) {
       byRun[run] = segments.get(run).segment();
     }
-    List<Hit> hits = new ArrayList<>(Math.min(count, limit));
-    for (int i = 0; i < groups.size(); i++) {
-      Group group = groups.get(i);
-      RankedDocs sorted = new RankedDocs(byRun, group.runs, group.docs, group.count);
-      for (int place = 0; place < group.count && hits.size() < limit; place++) {
-        hits.add(new Hit(grades[i], false, segments.get(sorted.part(place)), sorted.doc(place)));
-      }
-    }
-    return hits;
+    return new RankedDocs(byRun, group.runs, group.docs, group.count);
   }
 
   private void trim() {

@@ -3,7 +3,6 @@ package tessera.index.search.gather;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.search.page.HitSource;
 import tessera.index.search.page.SkippedValues;
 import tessera.index.search.page.SortedHit;
-import tessera.index.search.relevance.Score;
+import tessera.index.search.page.WindowRows;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 
@@ -141,8 +140,8 @@ final class MergedHits implements HitSource<RemoteHit> {
   }
 
   @Override
-  public List<Score> scores(List<RemoteHit> window) {
-    return window.stream().map(hit -> Objects.requireNonNull(hit.score())).toList();
+  public WindowRows<RemoteHit> window(int size) {
+    return new MergedWindow(first(size, SkippedValues.NONE, null));
   }
 
   @Override

@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.Window;
 import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.page.IndexHits;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.plan.FrequentRanges;
 import tessera.index.search.relevance.Score;
-import tessera.index.search.relevance.Scorer;
+import tessera.index.search.relevance.Scores;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.RecentSearches;
 import tessera.index.search.request.SearchRequest;
@@ -101,26 +102,25 @@ final class PartitionSearch {
     }
     List<SortedHit<Hit>> sorted = source.first(count, wanted.skipped(), wanted.after());
     List<Hit> hits = sorted.stream().map(SortedHit::hit).toList();
-    List<Score> scores = wanted.areScored() && !hits.isEmpty() ? source.scores(hits) : null;
+    Scores scores = wanted.areScored() && !hits.isEmpty() ? source.scores(Window.of(hits)) : null;
     var described = new MessageWriter();
     int sent = 0;
     for (; sent < hits.size() && described.out().length() < Responder.FULL_REPLY_BYTES; sent++) {
-      Score score = scores == null ? null : scores.get(sent);
+      Score score = scores == null ? null : scores.row(sent);
       RemoteHit.write(sorted.get(sent).place(0), score, valuesOf(sorted, sent), described);
     }
     out.count(sent).out().append(described.out());
     out.flag(sent < hits.size() || sent == count);
-    List<Hit> likeliest =
-        scores == null ? hits : byScore(hits.subList(0, sent), scores.subList(0, sent));
+    List<Hit> likeliest = scores == null ? hits : byScore(hits.subList(0, sent), scores);
     shown.addAll(likeliest.subList(0, Math.min(wanted.shown(), sent)));
   }
 
   /** As if they were the whole window. */
-  private List<Hit> byScore(List<Hit> hits, List<Score> scores) {
-    long[] keys = Scorer.sortKeys(hits, scores, request.relevance.orElseThrow());
+  private List<Hit> byScore(List<Hit> hits, Scores scores) {
+    long[] totals = scores.totals(request.relevance.orElseThrow());
     return IntStream.range(0, hits.size())
         .boxed()
-        .sorted(Comparator.comparingLong(i -> keys[i]))
+        .sorted(Comparator.comparingLong(i -> -totals[i]))
         .map(hits::get)
         .toList();
   }

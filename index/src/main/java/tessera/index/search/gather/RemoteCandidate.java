@@ -5,9 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.Window;
 import tessera.index.search.page.IndexHits;
 import tessera.index.search.page.SortedHit;
-import tessera.index.search.relevance.Score;
+import tessera.index.search.relevance.Scores;
 import tessera.index.search.request.Candidates;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -25,12 +26,12 @@ record RemoteCandidate(int list, SearchAfter place, RemoteHit hit) {
     for (Candidates list : listsOf(request)) {
       List<SortedHit<Hit>> first = source.firstOf(list);
       List<SortedHit<Hit>> hits = source.withOwnKeys(list, first);
-      List<Score> scores = source.scores(hits.stream().map(SortedHit::hit).toList());
+      Scores scores = source.scores(Window.of(hits.stream().map(SortedHit::hit).toList()));
       out.count(hits.size());
       for (int i = 0; i < hits.size(); i++) {
         RemoteHit.write(
             hits.get(i).place(0),
-            scores.get(i),
+            scores.row(i),
             request.distinct.isEmpty() ? List.of() : source.valuesOf(hits, i),
             out);
         first.get(i).keys().forEach(key -> out.signed(key.value()).flag(key.lowerTier()));

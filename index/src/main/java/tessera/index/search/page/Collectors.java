@@ -1,15 +1,14 @@
 package tessera.index.search.page;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.collect.GradedPage;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankOrder;
 import tessera.index.search.collect.RankedPage;
+import tessera.index.search.collect.Window;
 import tessera.index.search.fuzzy.AlsoMatches;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.fuzzy.WholeMatches;
@@ -49,52 +48,54 @@ public final class Collectors {
       case Order.ByValue byValue ->
           new SortedPage(byValue, count, batch, values, context)
               .collect(tiers.all(), matches.query(), after);
-      case Order.BestMatch _ when !matches.query().words().isEmpty() ->
-          bestMatchesAndAlso(count, tiers, after, needsKeys);
-      case Order.BestMatch _, Order.ByRank _ ->
-          new RankedPage(ranked, tiers.all(), count, batch).inOneTier(after);
+      case Order.BestMatch _, Order.ByRank _ -> {
+        Window window = Window.inOrder(count);
+        fill(window, order, matches, after, needsKeys);
+        yield window.hits();
+      }
     };
   }
 
-  private List<Hit> bestMatchesAndAlso(
-      int count, MatchTiers tiers, @Nullable SearchAfter after, boolean needsKeys) {
-    if (after != null && after.key() == AlsoMatches.KEY) {
-      return also(count, tiers, after).toList();
+  /** As {@link #first}, for an order that reads no field but the rank. */
+  void fill(
+      Window window,
+      Order order,
+      MatchSet matches,
+      @Nullable SearchAfter after,
+      boolean needsKeys) {
+    MatchTiers tiers = matches.tiers();
+    if (order instanceof Order.ByRank || matches.query().words().isEmpty()) {
+      new RankedPage(ranked, tiers.all(), window, batch).inOneTier(0, after);
+      return;
     }
-    List<Hit> hits = bestMatches(count, tiers, after, needsKeys);
-    return hits.size() == count || tiers.also().isEmpty()
-        ? hits
-        : Stream.concat(hits.stream(), also(count - hits.size(), tiers, null)).toList();
+    boolean startsAmongAlso = after != null && after.key() == AlsoMatches.KEY;
+    if (!startsAmongAlso) {
+      addBestMatches(window, tiers, after, needsKeys);
+    }
+    if (window.lacking() > 0 && !tiers.also().isEmpty()) {
+      new RankedPage(ranked, tiers.also(), window, batch)
+          .inOneTier(AlsoMatches.KEY, startsAmongAlso ? after : null);
+    }
   }
 
-  private Stream<Hit> also(int count, MatchTiers tiers, @Nullable SearchAfter after) {
-    return new RankedPage(ranked, tiers.also(), count, batch)
-        .inOneTier(after).stream()
-            .map(hit -> new Hit(AlsoMatches.KEY, false, hit.live(), hit.doc()));
-  }
-
-  private List<Hit> bestMatches(
-      int count, MatchTiers tiers, @Nullable SearchAfter after, boolean needsKeys) {
+  private void addBestMatches(
+      Window window, MatchTiers tiers, @Nullable SearchAfter after, boolean needsKeys) {
     if (GradedPage.holds(after)) {
-      return new GradedPage(ranked, count, batch).collect(tiers.near(), after);
+      new GradedPage(ranked, window, batch).collect(tiers.near(), after);
+      return;
     }
-    List<Hit> hits = new ArrayList<>();
     WholeMatches whole = tiers.whole();
     boolean startsAmongWhole = after == null || after.key() == WholeMatches.KEY;
     if (whole != null && startsAmongWhole) {
-      for (Hit hit : new RankedPage(ranked, whole.parts(), count, batch).inOneTier(after)) {
-        hits.add(new Hit(WholeMatches.KEY, false, hit.live(), hit.doc()));
-      }
+      new RankedPage(ranked, whole.parts(), window, batch).inOneTier(WholeMatches.KEY, after);
     }
-    if (hits.size() < count) {
+    if (window.lacking() > 0) {
       List<Matches> rest = whole == null ? tiers.exact() : whole.others();
-      hits.addAll(
-          new RankedPage(ranked, rest, count - hits.size(), batch)
-              .headlineFirst(startsAmongWhole ? null : after, needsKeys));
+      new RankedPage(ranked, rest, window, batch)
+          .headlineFirst(startsAmongWhole ? null : after, needsKeys);
     }
-    if (hits.size() < count && !tiers.near().isEmpty()) {
-      hits.addAll(new GradedPage(ranked, count - hits.size(), batch).collect(tiers.near(), null));
+    if (window.lacking() > 0 && !tiers.near().isEmpty()) {
+      new GradedPage(ranked, window, batch).collect(tiers.near(), null);
     }
-    return hits;
   }
 }

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.SortedMap;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.search.collect.Ranked;
-import tessera.index.search.relevance.Score;
 
 /**
  * The matches in the order of a request's {@code sort}, with all that a {@link Pager} needs to know
@@ -22,8 +21,8 @@ public interface HitSource<H extends Ranked> extends HitSequence<H> {
   /** Whether some match lacks a word. */
   boolean fellBack();
 
-  /** For each, the parts of its score that depend on no other hit. */
-  List<Score> scores(List<H> window);
+  /** Its first so many hits, under a {@code sort} of {@code best_match}. */
+  WindowRows<H> window(int size);
 
   /** The {@code distinct} values of the hit at an index. It is quickest when asked for in turn. */
   List<BytesRef> valuesOf(List<SortedHit<H>> hits, int index);

@@ -7,10 +7,11 @@ import java.util.TreeMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.Window;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.ListingMatcher;
-import tessera.index.search.relevance.Score;
 import tessera.index.search.relevance.Scorer;
+import tessera.index.search.relevance.Scores;
 import tessera.index.search.request.Candidates;
 import tessera.index.search.request.Condition;
 import tessera.index.search.request.Order;
@@ -86,7 +87,39 @@ public final class IndexHits implements HitSource<Hit> {
   }
 
   @Override
-  public List<Score> scores(List<Hit> window) {
+  public WindowRows<Hit> window(int size) {
+    Window window = Window.inAnyOrder(size);
+    collectors.fill(window, request.sort.getFirst(), matches, null, true);
+    return new WindowRows<>() {
+      @Override
+      public int size() {
+        return window.size();
+      }
+
+      @Override
+      public SortedHit<Hit> get(int row) {
+        return SingleKeySort.entryOf(window.hit(row));
+      }
+
+      @Override
+      public int compare(int row, int other) {
+        return window.compare(row, other);
+      }
+
+      @Override
+      public void add(SortedHit<Hit> later) {
+        window.add(later.hit());
+      }
+
+      @Override
+      public Scores score() {
+        return scores(window);
+      }
+    };
+  }
+
+  /** See {@link WindowRows#score}. */
+  public Scores scores(Window window) {
     return new Scorer(view, collectors.batch, collectors.context)
         .score(
             window, request.query, matches.tiers().queryTerms(), request.relevance.orElseThrow());

@@ -35,7 +35,7 @@ record SingleKeySort(Order order, Schema schema, Collectors collectors, boolean 
     }
     List<SortedHit<Hit>> entries = new ArrayList<>(hits.size());
     for (Hit hit : hits) {
-      entries.add(new SortedHit<>(List.of(new SortKey(hit.key(), hit.lowerTier())), hit));
+      entries.add(entryOf(hit));
     }
     return entries;
   }
@@ -66,6 +66,10 @@ record SingleKeySort(Order order, Schema schema, Collectors collectors, boolean 
       sum += hit.segment().loadId(hit.doc(), 1);
     }
     PrefetchBatch.keep(sum);
+  }
+
+  static SortedHit<Hit> entryOf(Hit hit) {
+    return new SortedHit<>(List.of(new SortKey(hit.key(), hit.lowerTier())), hit);
   }
 
   static SortKey keyOf(Hit hit, Order.ByValue order) {

@@ -100,7 +100,7 @@ final class HeadlineMatcher {
   }
 
   /** Sets the parts of a score that come from a listing's {@link HeadlineTokens}. */
-  void score(BytesRefBuilder headline, Score score) {
+  void score(BytesRefBuilder headline, Scores scores, int row) {
     likely = ArrayUtil.growNoCopy(likely, headline.length());
     int[] places = likely;
     int count = 0;
@@ -114,10 +114,10 @@ final class HeadlineMatcher {
       places[count] = place;
       count += sought.mayHave(token.head()) | anyMayCount;
     }
-    weigh(count, titleTokens, score);
+    weigh(count, titleTokens, scores, row);
   }
 
-  private void weigh(int count, int titleTokens, Score score) {
+  private void weigh(int count, int titleTokens, Scores scores, int row) {
     listing++;
     int heldWords = 0;
     int heldForms = 0;
@@ -145,10 +145,10 @@ final class HeadlineMatcher {
         previousEnd = token.end();
       }
     }
-    score.set(Signal.WHOLE_WORD, heldWords, wordsWeight);
-    score.set(Signal.EXACT_FORM, heldForms, formsWeight);
-    score.set(Signal.ADJACENT, heldPairs, pairCount);
-    score.set(Signal.TITLE_SHARE, titleTokensAsked, titleTokens);
+    scores.shares(Signal.WHOLE_WORD)[row] = Scores.share(heldWords, wordsWeight);
+    scores.shares(Signal.EXACT_FORM)[row] = Scores.share(heldForms, formsWeight);
+    scores.shares(Signal.ADJACENT)[row] = Scores.share(heldPairs, pairCount);
+    scores.shares(Signal.TITLE_SHARE)[row] = Scores.share(titleTokensAsked, titleTokens);
   }
 
   /**

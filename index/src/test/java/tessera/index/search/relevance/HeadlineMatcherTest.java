@@ -2,7 +2,6 @@ package tessera.index.search.relevance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -35,7 +34,6 @@ class HeadlineMatcherTest {
     "достопримечательность bed, достопримечательность bed, , 1000, 1000, 1000, 1000",
     "достопримечательность, достопримечательности, , 0,   0,    0,    0"
   })
-  @SuppressWarnings("EnumOrdinal") // That is the order of a score's parts.
   void aHeadlineGetsTheSharesOfItsOwnTokens(
       String query, String title, String brand, int words, int forms, int pairs, int share) {
     BytesRefBuilder tokens = new BytesRefBuilder();
@@ -44,14 +42,12 @@ class HeadlineMatcherTest {
       splitter.add(new BytesRef(value), true);
     }
     splitter.add(new BytesRef(brand == null ? "" : brand), false);
-    Score score = new Score();
+    Scores scores = new Scores(new long[1]);
 
-    new HeadlineMatcher(query.replace("*", ""), query.endsWith("*")).score(tokens, score);
+    new HeadlineMatcher(query.replace("*", ""), query.endsWith("*")).score(tokens, scores, 0);
 
-    List<Integer> parts = new ArrayList<>();
-    score.encode(parts::add);
     assertThat(List.of(Signal.WHOLE_WORD, Signal.EXACT_FORM, Signal.ADJACENT, Signal.TITLE_SHARE))
-        .extracting(signal -> parts.get(signal.ordinal()))
+        .extracting(signal -> scores.shares(signal)[0])
         .containsExactly(words, forms, pairs, share);
   }
 }

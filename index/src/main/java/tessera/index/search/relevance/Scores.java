@@ -1,0 +1,95 @@
+package tessera.index.search.relevance;
+
+import java.util.Arrays;
+import java.util.List;
+import tessera.index.search.request.Relevance;
+import tessera.index.search.request.Signal;
+
+/**
+ * The parts of a window's scores, as a column for each, in thousandths. A row is a {@link Score}.
+ */
+@SuppressWarnings("EnumOrdinal")
+public final class Scores {
+  static final int ONE = 1_000;
+  static final Signal[] SIGNALS = Signal.values();
+
+  /** The index of the column that follows the signals'. */
+  static final int BOOSTS = SIGNALS.length;
+
+  static final int COLUMNS = BOOSTS + 1;
+
+  private final long[] ranks;
+  private final int[][] columns = new int[COLUMNS][];
+
+  /** Takes each row's value of the rank field. */
+  Scores(long[] ranks) {
+    this.ranks = ranks;
+    for (int i = 0; i < COLUMNS; i++) {
+      columns[i] = new int[ranks.length];
+    }
+  }
+
+  /** Those that the partitions have sent. */
+  public static Scores of(List<Score> rows, long[] ranks) {
+    Scores scores = new Scores(ranks);
+    for (int row = 0; row < ranks.length; row++) {
+      for (int i = 0; i < COLUMNS; i++) {
+        scores.columns[i][row] = rows.get(row).part(i);
+      }
+    }
+    return scores;
+  }
+
+  /** Rounded down. A share of nothing is 0. */
+  static int share(int part, int whole) {
+    return whole == 0 ? 0 : (int) ((long) ONE * part / whole);
+  }
+
+  int[] shares(Signal signal) {
+    return columns[signal.ordinal()];
+  }
+
+  int[] boosts() {
+    return columns[BOOSTS];
+  }
+
+  public Score row(int row) {
+    int[] parts = new int[COLUMNS];
+    for (int i = 0; i < COLUMNS; i++) {
+      parts[i] = columns[i][row];
+    }
+    return new Score(parts);
+  }
+
+  /** Adds what depends on the whole window, and gives each row's score. */
+  public long[] totals(Relevance relevance) {
+    addRanks();
+    long[] totals = new long[ranks.length];
+    for (int i = 0; i < COLUMNS; i++) {
+      int weight = weightOf(i, relevance);
+      int[] column = columns[i];
+      for (int row = 0; row < totals.length; row++) {
+        totals[row] += (long) weight * column[row];
+      }
+    }
+    return totals;
+  }
+
+  static int weightOf(int column, Relevance relevance) {
+    return column < BOOSTS ? relevance.weight(SIGNALS[column]) : 1;
+  }
+
+  /** Only the order of the ranks counts, so the field may have any scale. */
+  private void addRanks() {
+    long[] sorted = ranks.clone();
+    Arrays.sort(sorted);
+    int[] shares = shares(Signal.RANK);
+    for (int row = 0; row < ranks.length; row++) {
+      int lesser = Arrays.binarySearch(sorted, ranks[row]);
+      while (lesser > 0 && sorted[lesser - 1] == ranks[row]) {
+        lesser--;
+      }
+      shares[row] = share(lesser, ranks.length - 1);
+    }
+  }
+}
