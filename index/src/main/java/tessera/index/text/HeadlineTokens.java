@@ -24,9 +24,9 @@ public final class HeadlineTokens {
    */
   public static final int VERSION = 1;
 
-  static final int IN_TITLE = 1;
-  static final int OPENS_VALUE = 2;
-  static final int LENGTH_SHIFT = 2;
+  public static final int IN_TITLE = 1;
+  public static final int OPENS_VALUE = 2;
+  public static final int LENGTH_SHIFT = 2;
 
   /** The longest token whose header is one byte. */
   static final int MAX_SHORT_BYTES = Byte.MAX_VALUE >>> LENGTH_SHIFT;
@@ -59,14 +59,25 @@ public final class HeadlineTokens {
 
   /** Moves to the token that follows some other's {@link #end}, or with 0 to the first. */
   public void moveTo(int place) {
+    header = headerAt(bytes, place);
+    offset = place + sizeOf(header);
+    end = offset + length();
+  }
+
+  public static int headerAt(byte[] bytes, int place) {
     int at = place;
     int bits = bytes[at] & Byte.MAX_VALUE;
     for (int shift = 7; bytes[at++] < 0; shift += 7) {
       bits |= (bytes[at] & Byte.MAX_VALUE) << shift;
     }
-    header = bits;
-    offset = at;
-    end = at + length();
+    return bits;
+  }
+
+  /** How many bytes a header takes. */
+  public static int sizeOf(int header) {
+    return header <= Byte.MAX_VALUE
+        ? 1
+        : Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(header), 7);
   }
 
   /** The place of the next token. */

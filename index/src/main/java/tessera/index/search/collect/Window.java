@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tessera.index.io.PrefetchBatch;
+import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
@@ -14,6 +15,7 @@ import tessera.index.segment.Segment;
  */
 public final class Window {
   private static final int FIRST_ROOM = 320;
+  private static final int ROW_BITS = Character.SIZE;
 
   /** Some rows that are all of one segment. The arrays are the taker's to overwrite. */
   @FunctionalInterface
@@ -37,6 +39,9 @@ public final class Window {
 
   /** Of the first rows, as far as they have been read. */
   private long[] ranks = {};
+
+  /** A slot above a doc above a row, ascending. */
+  private long[] grouped = {};
 
   private Window(int limit, boolean isOrdered) {
     this.limit = limit;
@@ -140,22 +145,26 @@ public final class Window {
     return byRank != 0 ? byRank : Segment.compareIds(segment(a), docs[a], segment(b), docs[b]);
   }
 
-  /** Gives each segment's rows, at most so many at a time. Their docs are in no order. */
-  public void bySegment(int most, SegmentRows taker) {
-    int[] rows = new int[Math.min(most, size) + 1];
-    int[] own = new int[rows.length];
-    for (int slot = 0; slot < segments.size(); slot++) {
-      for (int row = 0; row < size; ) {
-        int count = 0;
-        for (; row < size && count < most; row++) {
-          rows[count] = row;
-          own[count] = docs[row];
-          count += ((slots[row] ^ slot) - 1) >>> (Integer.SIZE - 1);
-        }
-        if (count > 0) {
-          taker.accept(segments.get(slot), rows, own, count);
-        }
+  /** Gives each segment's rows, no more than a batch at a time, with their docs ascending. */
+  public void bySegment(SegmentRows taker) {
+    if (grouped.length < size) {
+      grouped = new long[size];
+      for (int row = 0; row < size; row++) {
+        grouped[row] =
+            ((long) slots[row] << (Integer.SIZE + ROW_BITS)) | ((long) docs[row] << ROW_BITS) | row;
       }
+      Arrays.sort(grouped);
+    }
+    int[] rows = new int[Math.min(size, DocBatch.CAPACITY)];
+    int[] own = new int[rows.length];
+    for (int next = 0; next < size; ) {
+      int slot = slots[(char) grouped[next]];
+      int count = 0;
+      for (; next < size && count < rows.length && slots[(char) grouped[next]] == slot; next++) {
+        rows[count] = (char) grouped[next];
+        own[count++] = docs[(char) grouped[next]];
+      }
+      taker.accept(segments.get(slot), rows, own, count);
     }
   }
 

@@ -22,6 +22,20 @@ public final class ListingMatcher {
     return plan != null && isIn(plan, live, doc, batch);
   }
 
+  /** Keeps those of some docs that it includes. */
+  public int keep(LiveSegment live, int[] docs, int count) {
+    Plan plan = plans.get(live.segment());
+    if (plan == null) {
+      return 0;
+    }
+    int within = 0;
+    for (int i = 0; i < count; i++) {
+      docs[within] = docs[i];
+      within += docs[i] >= plan.start() && docs[i] < plan.end() ? 1 : 0;
+    }
+    return plan.keepMatches(docs, within, DocFilter.ALL);
+  }
+
   /** Whether a listing is among the matches of any one plan. */
   @SuppressWarnings("ReferenceEquality") // They are of the same view.
   public static boolean isIn(Plan plan, LiveSegment live, int doc, DocBatch batch) {

@@ -12,11 +12,22 @@ record FilterBoost(Relevance.Boost boost, IndexView view, DocBatch batch, Search
     implements ScorePart {
   @Override
   public void score(Window window, Scores scores) {
-    ListingMatcher holders = new ListingMatcher(view, boost.holders(), batch, context);
-    for (int row = 0; row < window.size(); row++) {
-      if (holders.includes(window.live(row), window.doc(row))) {
-        scores.boosts()[row] += Scores.ONE * boost.points();
-      }
-    }
+    ListingMatcher holders =
+        new ListingMatcher(
+            view.with(view.segments().stream().filter(window.segments()::contains).toList()),
+            boost.holders(),
+            batch,
+            context);
+    int[] boosts = scores.boosts();
+    window.bySegment(
+        (live, rows, docs, count) -> {
+          System.arraycopy(docs, 0, batch.docs, 0, count);
+          int kept = holders.keep(live, batch.docs, count);
+          for (int i = 0, holder = 0; holder < kept; i++) {
+            int isHolder = docs[i] == batch.docs[holder] ? 1 : 0;
+            boosts[rows[i]] += isHolder * Scores.ONE * boost.points();
+            holder += isHolder;
+          }
+        });
   }
 }

@@ -1,149 +1,159 @@
 package tessera.index.search.relevance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.text.HeadlineTokens.IN_TITLE;
+import static tessera.index.text.HeadlineTokens.LENGTH_SHIFT;
+import static tessera.index.text.HeadlineTokens.OPENS_VALUE;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.jspecify.annotations.Nullable;
+import tessera.index.io.ShortBytes;
 import tessera.index.search.request.Signal;
 import tessera.index.text.HeadlineTokens;
 import tessera.index.text.Plurals;
 import tessera.index.text.Tokens;
 
-/** Compares one listing's headline after another with the {@link Tokens} of a query. */
+/**
+ * Compares one listing's headline after another with the {@link Tokens} of a query. The query's
+ * distinct words, its forms of them and its pairs of neighbours each count once in a listing. They
+ * share one range of numbers, in which 0 stands for none and weighs nothing.
+ */
 final class HeadlineMatcher {
   private static final int MAX_LETTERS = 8;
   private static final int NUMBER_BONUS = 4;
+  private static final int SIGN_SHIFT = Integer.SIZE - 1;
 
-  /** A distinct token of the query, or a pair of neighbours, which counts once in a listing. */
-  private static final class Sought {
-    final int weight;
+  // By number: what each weighs, and the last listing that had it.
+  private final int[] weights;
+  private final int[] lastHolders;
+  private int numbered = 1;
 
-    /** For a word, the pairs that it begins, by their second word. */
-    final IdentityHashMap<Sought, Sought> pairs = new IdentityHashMap<>(1);
+  /** The tokens that are one of the query's words, singular or plural. */
+  private final TokenSet spellings;
 
-    private int lastHolder;
+  // By a spelling's number: its word, and its form if the query has it just so.
+  private final int[] wordOf;
+  private final int[] formOf;
 
-    Sought(int weight) {
-      this.weight = weight;
-    }
-
-    /** Its weight, unless this listing has had that. */
-    int holdBy(int listing) {
-      int gain = lastHolder == listing ? 0 : weight;
-      lastHolder = listing;
-      return gain;
-    }
-  }
-
-  /**
-   * A token that is one of the query's words, singular or plural.
-   *
-   * @param form null unless the query has it just so
-   */
-  private record Spelling(Sought word, @Nullable Sought form) {}
-
-  private final List<Spelling> spellings = new ArrayList<>();
-
-  /** Those, in their order. */
-  private final TokenSet sought;
-
-  private final HeadlineTokens token = new HeadlineTokens();
-
-  /** The places of the headline's tokens that may be the query's. */
-  private int[] likely = new int[64];
+  // Open addressing: the two words of a pair, and its number.
+  private final long[] pairKeys;
+  private final int[] pairs;
 
   private int wordsWeight;
   private int formsWeight;
   private int pairCount;
-  private @Nullable Sought lastWord;
+  private int lastWord;
 
-  /** The last token, if it may be the start of a word. */
-  private final TokenSet.@Nullable Member start;
+  /** The last token, if it may be the start of a word, and otherwise nothing. */
+  private final byte[] start;
 
+  private final long startHead;
   private int listing;
+
+  /** Of the headline's tokens that may be the query's: the header, above where the text starts. */
+  private long[] likely = new long[64];
 
   HeadlineMatcher(String query, boolean prefix) {
     List<String> tokens = Tokens.of(query);
-    Map<String, Sought> forms = new HashMap<>();
-    Map<String, Sought> words = new HashMap<>();
+    weights = new int[1 + 3 * tokens.size()];
+    lastHolders = new int[weights.length];
+    pairKeys = new long[Integer.highestOneBit(16 * tokens.size() + 1)];
+    pairs = new int[pairKeys.length];
+    Map<String, Integer> forms = new HashMap<>();
+    Map<String, Integer> words = new HashMap<>();
     for (String token : tokens) {
-      forms.computeIfAbsent(token, HeadlineMatcher::weighed);
-      Sought word = words.computeIfAbsent(Plurals.fold(token), HeadlineMatcher::weighed);
-      if (lastWord != null && lastWord.pairs.putIfAbsent(word, new Sought(1)) == null) {
-        pairCount++;
-      }
-      lastWord = word;
+      forms.computeIfAbsent(token, form -> number(weightOf(form)));
+      addAfterLast(words.computeIfAbsent(Plurals.fold(token), word -> number(weightOf(word))));
     }
-    forms.values().forEach(form -> formsWeight += form.weight);
+    forms.values().forEach(form -> formsWeight += weights[form]);
     List<String> spelt = new ArrayList<>();
+    List<Integer> meant = new ArrayList<>();
     words.forEach(
         (folded, word) -> {
-          wordsWeight += word.weight;
+          wordsWeight += weights[word];
           for (String spelling : Plurals.spellings(folded)) {
             if (!spelling.equals(folded) || Plurals.fold(folded).equals(folded)) {
-              spellings.add(new Spelling(word, forms.get(spelling)));
               spelt.add(spelling);
+              meant.add(word);
             }
           }
         });
-    sought = new TokenSet(spelt);
+    spellings = new TokenSet(spelt);
+    wordOf = new int[spelt.size() + 1];
+    formOf = new int[wordOf.length];
+    for (int i = 0; i < spelt.size(); i++) {
+      wordOf[i + 1] = meant.get(i);
+      formOf[i + 1] = forms.getOrDefault(spelt.get(i), 0);
+    }
     boolean isUnfinished = prefix && !tokens.isEmpty() && query.equals(query.stripTrailing());
-    start = isUnfinished ? TokenSet.Member.of(tokens.getLast()) : null;
+    start = isUnfinished ? tokens.getLast().getBytes(UTF_8) : new byte[0];
+    startHead = ShortBytes.word(Arrays.copyOf(start, Long.BYTES), 0);
   }
 
   boolean hasWords() {
-    return lastWord != null;
+    return lastWord != 0;
   }
 
-  /** Sets the parts of a score that come from a listing's {@link HeadlineTokens}. */
+  /** Sets the parts of a row's score that come from its {@link HeadlineTokens}. */
   void score(BytesRefBuilder headline, Scores scores, int row) {
-    likely = ArrayUtil.growNoCopy(likely, headline.length());
-    int[] places = likely;
+    byte[] bytes = ShortBytes.reserve(headline, 0);
+    int limit = headline.length();
+    if (likely.length < limit) {
+      likely = ArrayUtil.growNoCopy(likely, limit);
+    }
+    long[] found = likely;
+    long startMask = start.length == 0 ? 0 : -1L >>> -(Byte.SIZE * Math.min(start.length, 8));
+    long wantedStart = start.length == 0 ? 1 : startHead;
     int count = 0;
     // A keyword, such as a brand, has a length that says nothing.
     int titleTokens = 0;
-    int anyMayCount = start == null ? 0 : 1;
-    token.reset(headline);
     // Without a branch on what it reads, which a processor could not predict.
-    for (int place = 0; token.next(); place = token.end()) {
-      titleTokens += token.titleBit();
-      places[count] = place;
-      count += sought.mayHave(token.head()) | anyMayCount;
+    for (int at = 0; at < limit; ) {
+      int header = bytes[at++];
+      if (header < 0) {
+        header = HeadlineTokens.headerAt(bytes, at - 1);
+        at += HeadlineTokens.sizeOf(header) - 1;
+      }
+      int length = header >>> LENGTH_SHIFT;
+      long head = ShortBytes.word(bytes, at, length);
+      titleTokens += header & IN_TITLE;
+      found[count] = ((long) header << Integer.SIZE) | at;
+      long unlike = (head & startMask) ^ wantedStart;
+      count +=
+          spellings.mayHave(head, length) | (int) ((~unlike & (unlike - 1)) >>> (Long.SIZE - 1));
+      at += length;
     }
-    weigh(count, titleTokens, scores, row);
+    weigh(bytes, count, titleTokens, scores, row);
   }
 
-  private void weigh(int count, int titleTokens, Scores scores, int row) {
+  private void weigh(byte[] bytes, int count, int titleTokens, Scores scores, int row) {
     listing++;
     int heldWords = 0;
     int heldForms = 0;
     int heldPairs = 0;
     int titleTokensAsked = 0;
-    Sought previous = null;
-    for (int i = 0, previousEnd = 0; i < count; i++) {
-      token.moveTo(likely[i]);
-      int number = sought.find(token);
-      Sought word;
-      if (number == TokenSet.ABSENT) {
-        word = start != null && start.isStartOf(token) ? lastWord : null;
-      } else {
-        Spelling spelling = spellings.get(number);
-        word = spelling.word;
-        heldWords += spelling.word.holdBy(listing);
-        heldForms += spelling.form == null ? 0 : spelling.form.holdBy(listing);
+    for (int i = 0, previous = 0, previousEnd = 0; i < count; i++) {
+      int at = (int) likely[i];
+      int header = (int) (likely[i] >>> Integer.SIZE);
+      int length = header >>> LENGTH_SHIFT;
+      int spelling = spellings.find(bytes, at, length);
+      int word = wordOf[spelling];
+      heldWords += hold(word);
+      heldForms += hold(formOf[spelling]);
+      if (spelling == TokenSet.ABSENT && hasStart(bytes, at, length)) {
+        word = lastWord;
       }
-      if (word != null && token.titleBit() != 0) {
-        boolean follows = previousEnd == likely[i] && !token.opensValue();
-        Sought pair = previous != null && follows ? previous.pairs.get(word) : null;
-        heldPairs += pair == null ? 0 : pair.holdBy(listing);
-        titleTokensAsked++;
-        previous = word;
-        previousEnd = token.end();
-      }
+      word &= -(header & IN_TITLE);
+      int gap = (at - HeadlineTokens.sizeOf(header) - previousEnd) | (header & OPENS_VALUE);
+      heldPairs += hold(pairs[pairSlot(previous & ~(-gap >> SIGN_SHIFT), word)]);
+      titleTokensAsked += -word >>> SIGN_SHIFT;
+      previous = word;
+      previousEnd = at + length;
     }
     scores.shares(Signal.WHOLE_WORD)[row] = Scores.share(heldWords, wordsWeight);
     scores.shares(Signal.EXACT_FORM)[row] = Scores.share(heldForms, formsWeight);
@@ -151,13 +161,52 @@ final class HeadlineMatcher {
     scores.shares(Signal.TITLE_SHARE)[row] = Scores.share(titleTokensAsked, titleTokens);
   }
 
+  /** Its weight, unless this listing has had that. */
+  private int hold(int number) {
+    int gain = weights[number] & ((lastHolders[number] - listing) >> SIGN_SHIFT);
+    lastHolders[number] = listing;
+    return gain;
+  }
+
+  private boolean hasStart(byte[] bytes, int at, int length) {
+    return start.length > 0
+        && start.length <= length
+        && Arrays.equals(start, 0, start.length, bytes, at, at + start.length);
+  }
+
+  /** That of the pair, or else an empty one. */
+  private int pairSlot(int first, int second) {
+    long key = ((long) first << Integer.SIZE) | second;
+    int slot = (first * 5 + second) & (pairs.length - 1);
+    // One branch, which is taken only for the slot of another pair.
+    while ((pairKeys[slot] ^ key) * (-pairs[slot] >>> SIGN_SHIFT) != 0) {
+      slot = (slot + 1) & (pairs.length - 1);
+    }
+    return slot;
+  }
+
+  private void addAfterLast(int word) {
+    int slot = pairSlot(lastWord, word);
+    if (lastWord != 0 && pairs[slot] == 0) {
+      pairKeys[slot] = ((long) lastWord << Integer.SIZE) | word;
+      pairs[slot] = number(1);
+      pairCount++;
+    }
+    lastWord = word;
+  }
+
+  private int number(int weight) {
+    weights[numbered] = weight;
+    return numbered++;
+  }
+
   /**
    * Long words and numbers tend to be the rare ones, so they weigh more, and no other listing need
    * be asked.
    */
-  private static Sought weighed(String token) {
+  private static int weightOf(String token) {
     boolean isNumber = token.charAt(0) >= '0' && token.charAt(0) <= '9';
     int letters = token.codePointCount(0, token.length());
-    return new Sought(Math.min(MAX_LETTERS, letters) + (isNumber ? NUMBER_BONUS : 0));
+    return Math.min(MAX_LETTERS, letters) + (isNumber ? NUMBER_BONUS : 0);
   }
 }

@@ -8,75 +8,69 @@ import java.util.concurrent.ThreadLocalRandom;
 import tessera.index.io.ShortBytes;
 import tessera.index.text.HeadlineTokens;
 
-/** Some of a query's tokens, numbered in their order, among which a headline's are looked up. */
+/**
+ * Some of a query's tokens, numbered from 1 in their order, among which a headline's are sought.
+ */
 final class TokenSet {
-  static final int ABSENT = -1;
+  static final int ABSENT = 0;
 
   private static final long MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
 
   /** Most tokens that are looked up are absent, and find their slot empty. */
-  private static final int SLOTS_PER_MEMBER = 16;
+  private static final int SLOTS_PER_MEMBER = 32;
 
-  /**
-   * A token as UTF-8.
-   *
-   * @param head as {@link HeadlineTokens#head}
-   */
-  record Member(byte[] text, long head) {
-    static Member of(String token) {
-      byte[] text = token.getBytes(UTF_8);
-      return new Member(text, ShortBytes.word(Arrays.copyOf(text, Long.BYTES), 0));
-    }
+  // By number: its UTF-8, and its first and second eight bytes.
+  private final byte[][] texts;
+  private final long[] heads;
+  private final long[] necks;
 
-    boolean isStartOf(HeadlineTokens token) {
-      int at = token.offset();
-      return text.length <= token.length()
-          && ShortBytes.word(token.bytes(), at, text.length) == head
-          && (text.length <= Long.BYTES
-              || Arrays.equals(text, 0, text.length, token.bytes(), at, at + text.length));
-    }
-  }
-
-  private final Member[] members;
-
-  /** One more than a token's number. Its head says where it goes. */
+  /** A token's head and length say where its number goes. */
   private final int[] slots;
 
   private final int shift;
 
   /** Of two that are equal, the later is found. */
   TokenSet(List<String> tokens) {
-    members = new Member[tokens.size()];
-    shift = Long.numberOfLeadingZeros(SLOTS_PER_MEMBER * (members.length + 1L));
+    texts = new byte[tokens.size() + 1][];
+    heads = new long[texts.length];
+    necks = new long[texts.length];
+    shift = Long.numberOfLeadingZeros((long) SLOTS_PER_MEMBER * texts.length);
     slots = new int[1 << -shift];
-    for (int number = members.length - 1; number >= 0; number--) {
-      members[number] = Member.of(tokens.get(number));
-      int slot = firstSlot(members[number].head);
-      while (slots[slot] != 0) {
+    for (int number = tokens.size(); number > 0; number--) {
+      texts[number] = tokens.get(number - 1).getBytes(UTF_8);
+      byte[] padded = Arrays.copyOf(texts[number], 2 * Long.BYTES);
+      heads[number] = ShortBytes.word(padded, 0);
+      necks[number] = ShortBytes.word(padded, Long.BYTES);
+      int slot = firstSlot(heads[number], texts[number].length);
+      while (slots[slot] != ABSENT) {
         slot = nextSlot(slot);
       }
-      slots[slot] = number + 1;
+      slots[slot] = number;
     }
   }
 
-  /** 0 if no member has this head, and otherwise 1. */
-  int mayHave(long head) {
-    return Integer.signum(slots[firstSlot(head)]);
+  /** 0 if no member has this {@linkplain HeadlineTokens#head head} and length, and otherwise 1. */
+  int mayHave(long head, int length) {
+    return -slots[firstSlot(head, length)] >>> (Integer.SIZE - 1);
   }
 
-  /** The number of the present token. */
-  int find(HeadlineTokens token) {
-    for (int slot = firstSlot(token.head()); slots[slot] != 0; slot = nextSlot(slot)) {
-      Member member = members[slots[slot] - 1];
-      if (member.text.length == token.length() && member.isStartOf(token)) {
-        return slots[slot] - 1;
+  /** The number of the token in a range of an array, which has slack. */
+  int find(byte[] bytes, int at, int length) {
+    long head = ShortBytes.word(bytes, at, length);
+    long neck = ShortBytes.word(bytes, at + Long.BYTES, length - Long.BYTES);
+    for (int slot = firstSlot(head, length); slots[slot] != ABSENT; slot = nextSlot(slot)) {
+      int number = slots[slot];
+      byte[] text = texts[number];
+      if (((head ^ heads[number]) | (neck ^ necks[number]) | (length ^ text.length)) == 0
+          && (length <= 2 * Long.BYTES || Arrays.equals(text, 0, length, bytes, at, at + length))) {
+        return number;
       }
     }
     return ABSENT;
   }
 
-  private int firstSlot(long head) {
-    return (int) ((head * MULTIPLIER) >>> shift);
+  private int firstSlot(long head, int length) {
+    return (int) (((head + length) * MULTIPLIER) >>> shift);
   }
 
   private int nextSlot(int slot) {
