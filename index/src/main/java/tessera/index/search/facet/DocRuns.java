@@ -68,14 +68,6 @@ final class DocRuns {
     endRun(segment, length);
   }
 
-  /** Adds every doc from one up to another. */
-  void addRange(Segment segment, int first, int end) {
-    for (int doc = first; doc < end; doc++) {
-      docs[bounds[count()] + doc - first] = doc;
-    }
-    endRun(segment, end - first);
-  }
-
   /** Keeps the first so many runs. */
   void truncate(int runCount) {
     segments.subList(runCount, count()).clear();

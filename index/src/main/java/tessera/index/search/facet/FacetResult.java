@@ -2,7 +2,6 @@ package tessera.index.search.facet;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.FieldType;
@@ -44,21 +43,15 @@ public sealed interface FacetResult
 
     @Override
     public void write(Facet facet, JsonOutput out) {
-      int[] listed = listed(facet).toArray();
-      for (int i = 0; i < listed.length; i++) {
-        out.commaUnlessFirst(i).raw("{\"value\":").raw(facet.ranges().get(listed[i]).json());
-        out.raw(",\"count\":").number(counts[listed[i]]).raw("}").requireRoom();
+      boolean isBoolean = facet.field().type() == FieldType.BOOLEAN;
+      // A boolean's two values are listed as keywords are: the commonest first, if they occur.
+      int flip = isBoolean && counts[0] < counts[1] ? 1 : 0;
+      for (int i = 0; i < counts.length; i++) {
+        if (!isBoolean || (i < facet.limit() && counts[i ^ flip] > 0)) {
+          out.commaUnlessFirst(i).raw("{\"value\":").raw(facet.ranges().get(i ^ flip).json());
+          out.raw(",\"count\":").number(counts[i ^ flip]).raw("}").requireRoom();
+        }
       }
-    }
-
-    /** A boolean's two values are listed as keywords are: the commonest first, if they occur. */
-    private IntStream listed(Facet facet) {
-      if (facet.field().type() != FieldType.BOOLEAN) {
-        return IntStream.range(0, counts.length);
-      }
-      return (counts[0] >= counts[1] ? IntStream.of(0, 1) : IntStream.of(1, 0))
-          .filter(value -> counts[value] > 0)
-          .limit(facet.limit());
     }
   }
 }

@@ -6,17 +6,20 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
-import tessera.index.columns.KeywordColumn;
 import tessera.index.schema.Field;
 import tessera.index.segment.Segment;
 
 /**
  * For each doc of a segment, the ids of its values in the fields that facets most ask for, side by
  * side. A match then costs one cache miss for all its facets, where the columns and their maps take
- * two or three for each.
+ * two or three for each. A field has one <i>cell</i>, since several values go by their number among
+ * the {@link ValueSets}.
  *
  * <p>Searches write the rows from the first doc on, a step at a time, and write them again for a
  * new {@link ValueTable}. None waits for another: it reads the columns for the docs without a row.
@@ -28,20 +31,24 @@ final class FacetRows {
   private static final ValueLayout.OfShort HALF_WORD =
       ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
+  private static final int CELL_BYTES = 3;
 
   /** A cell holds an id plus one, or 0 for no value. */
   private static final int ID_MASK = (1 << (ValueTable.ID_BITS + 1)) - 1;
 
-  /** Fills a field's cells if the doc has more values than that. */
-  private static final int TOO_MANY = ID_MASK + 1;
+  /** Or it holds this, and the number of a set. */
+  private static final int SET = ID_MASK + 1;
 
-  /** A step takes some 30 µs, or ten times that while nearly every value is new. */
+  /** Or this, if the doc's set has no number. */
+  private static final int LEFT_OUT = SET << 1;
+
+  /** A step takes some 10 µs for each field, or ten times that while nearly every value is new. */
   private static final int STEP_DOCS = 512;
 
   /** The rows before a doc hold the ids of the table with a serial. */
   private record Written(long serial, int end) {}
 
-  private final RowLayout layout;
+  private final List<Field> fields;
   private final MemorySegment memory;
   private final int rowBytes;
   private final int size;
@@ -52,18 +59,18 @@ final class FacetRows {
   private long declined;
   private long patience;
 
-  private FacetRows(RowLayout layout, MemorySegment memory, int size) {
-    this.layout = layout;
+  private FacetRows(List<Field> fields, MemorySegment memory, int size) {
+    this.fields = fields;
     this.memory = memory;
     this.size = size;
-    rowBytes = layout.rowBytes();
+    rowBytes = CELL_BYTES * fields.size();
   }
 
   /** Null if the node has no memory to spare. */
-  static @Nullable FacetRows allocate(Segment segment, RowLayout layout) {
-    long sizeBytes = (long) segment.size() * layout.rowBytes() + WORD.byteSize();
+  static @Nullable FacetRows allocate(Segment segment, List<Field> fields) {
+    long sizeBytes = (long) segment.size() * CELL_BYTES * fields.size() + WORD.byteSize();
     MemorySegment memory = segment.bytes().takeMemory(sizeBytes);
-    return memory == null ? null : new FacetRows(layout, memory, segment.size());
+    return memory == null ? null : new FacetRows(fields, memory, segment.size());
   }
 
   /** The docs before this one have rows for a table. */
@@ -78,8 +85,14 @@ final class FacetRows {
     return written.serial == table.serial;
   }
 
-  boolean has(Field field) {
-    return layout.cellCount(field) > 0;
+  /** It is -1 for a field that the rows do not hold. */
+  int cellOf(Field field) {
+    int cell = fields.size() - 1;
+    while (cell >= 0
+        && (fields.get(cell).ordinal() != field.ordinal() || !fields.get(cell).equals(field))) {
+      cell--;
+    }
+    return cell;
   }
 
   /** Loads the rows of a range of docs, and returns a sum to {@code PrefetchBatch.keep}. */
@@ -92,33 +105,41 @@ final class FacetRows {
     return sum;
   }
 
-  /** Appends a field's ids in a range of docs. Returns false if it left out some docs' values. */
-  boolean read(int[] docs, int from, int to, Field field, IntsRefBuilder into) {
-    int cells = layout.cellCount(field);
-    int found = into.length();
-    into.grow(found + cells * (to - from));
-    int[] ids = into.ints();
+  /** Appends a cell's ids and sets in a range of docs. Returns false if it left out some docs. */
+  boolean read(
+      int[] docs, int from, int to, int cell, IntsRefBuilder intoIds, IntsRefBuilder intoSets) {
+    int idCount = intoIds.length();
+    int setCount = intoSets.length();
+    intoIds.grow(idCount + to - from);
+    intoSets.grow(setCount + to - from);
+    int[] ids = intoIds.ints();
+    int[] sets = intoSets.ints();
     int any = 0;
-    for (int cell = 0; cell < cells; cell++) {
-      int offset = layout.offset(field, cell);
-      for (int i = from; i < to; i++) {
-        int word = memory.get(WORD, (long) docs[i] * rowBytes + offset);
-        any |= word;
-        ids[found] = (word & ID_MASK) - 1;
-        found += -(word & ID_MASK) >>> SIGN_SHIFT;
-      }
+    for (int i = from; i < to; i++) {
+      int word = wordAt(docs[i], cell);
+      int isSet = (word >>> (ValueTable.ID_BITS + 1)) & 1;
+      any |= word;
+      ids[idCount] = (word & ID_MASK) - 1;
+      idCount += (-(word & ID_MASK) >>> SIGN_SHIFT) & ~isSet;
+      sets[setCount] = word & ID_MASK;
+      setCount += isSet;
     }
-    into.setLength(found);
-    return (any & TOO_MANY) == 0;
+    intoIds.setLength(idCount);
+    intoSets.setLength(setCount);
+    return (any & LEFT_OUT) == 0;
   }
 
   /** Whether {@link #read} leaves out this doc's values. */
-  boolean leavesOut(int doc, Field field) {
-    return (memory.get(WORD, (long) doc * rowBytes + layout.offset(field, 0)) & TOO_MANY) != 0;
+  boolean leavesOut(int doc, int cell) {
+    return (wordAt(doc, cell) & LEFT_OUT) != 0;
+  }
+
+  private int wordAt(int doc, int cell) {
+    return memory.get(WORD, (long) doc * rowBytes + (long) cell * CELL_BYTES);
   }
 
   /** Writes some more rows, unless another thread is at it or they are for a later table. */
-  void advance(Segment segment, ValueTable table, DocRuns scratch, IdReader reader) {
+  void advance(Segment segment, ValueTable table, IdReader reader) {
     if (lock.tryLock()) {
       try {
         if (end(table) < size && mayWriteFor(table)) {
@@ -126,12 +147,16 @@ final class FacetRows {
           written = new Written(table.serial, start);
           VarHandle.storeStoreFence(); // Readers for an earlier table must see that it has gone.
           int end = Math.min(size, start + STEP_DOCS);
-          scratch.clear();
-          scratch.addRange(segment, start, end);
-          for (Field field : layout.fields()) {
-            reader.read(field, scratch, table);
-            write(field, segment.keywords(field), start, end, reader);
+          int[] docs = new int[end - start];
+          Arrays.setAll(docs, i -> start + i);
+          IntsRefBuilder counts = new IntsRefBuilder();
+          counts.grow(docs.length);
+          for (int cell = 0; cell < fields.size(); cell++) {
+            counts.clear();
+            reader.readEach(fields.get(cell), segment, docs, table, counts);
+            write(cell, start, counts, reader.ids.ints(), table.setsOf(fields.get(cell)));
           }
+
           written = new Written(table.serial, end);
         }
       } finally {
@@ -153,21 +178,20 @@ final class FacetRows {
     return true;
   }
 
-  private void write(Field field, KeywordColumn column, int start, int end, IdReader reader) {
-    int cells = layout.cellCount(field);
-    int[] ids = reader.ids.ints();
-    int last = reader.ids.length() - 1;
-    for (int cell = 0; cell < cells; cell++) {
-      long at = (long) start * rowBytes + layout.offset(field, cell);
-      for (int i = 0, next = cell; i < end - start; i++, at += rowBytes) {
-        int count = column.valueCountAt(reader.places[i]);
-        // Without a branch on whether the doc has this many values.
-        int value = last < 0 ? 0 : (ids[Math.min(next, last)] + 1) & ((cell - count) >> SIGN_SHIFT);
-        value = count > cells ? TOO_MANY : value;
-        memory.set(HALF_WORD, at, (short) value);
-        memory.set(JAVA_BYTE, at + Short.BYTES, (byte) (value >>> Short.SIZE));
-        next += count;
+  /** Takes how many ids each doc from one on has, and those of each in turn. */
+  private void write(int cell, int start, IntsRefBuilder counts, int[] ids, ValueSets sets) {
+    long at = (long) start * rowBytes + (long) cell * CELL_BYTES;
+    IntsRef own = new IntsRef(ids, 0, 0);
+    for (int i = 0; i < counts.length(); i++, at += rowBytes) {
+      own.offset += own.length;
+      own.length = counts.intAt(i);
+      int value = own.length == 0 ? 0 : ids[own.offset] + 1;
+      if (own.length > 1) {
+        int number = sets.numberOf(own);
+        value = number == ValueSets.NONE ? LEFT_OUT : SET | number;
       }
+      memory.set(HALF_WORD, at, (short) value);
+      memory.set(JAVA_BYTE, at + Short.BYTES, (byte) (value >>> Short.SIZE));
     }
   }
 }

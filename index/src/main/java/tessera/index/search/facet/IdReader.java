@@ -7,6 +7,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.segment.OrdinalRange;
 import tessera.index.segment.Segment;
 
 /**
@@ -18,7 +19,7 @@ final class IdReader {
   private static final int FETCHED_TOGETHER = 64;
 
   /** Where the values of each doc of the last {@link DocRuns} are. */
-  final long[] places = new long[DocBatch.CAPACITY];
+  private final long[] places = new long[DocBatch.CAPACITY];
 
   /** What the last call read. */
   final IntsRefBuilder ids = new IntsRefBuilder();
@@ -64,11 +65,20 @@ final class IdReader {
     OrdinalRange range = OrdinalRange.of(segment, field);
     column.locate(docs, 0, docs.length, places);
     ordinals.clear();
-    for (int i = 0; i < docs.length; i++) {
-      int before = ordinals.length();
-      range.read(column, places, i, i + 1, ordinals);
-      counts.append(ordinals.length() - before);
+    column.ordinals(places, 0, docs.length, ordinals);
+    int[] all = ordinals.ints();
+    int kept = 0;
+    for (int i = 0, next = 0; i < docs.length; i++) {
+      int before = kept;
+      for (int end = next + column.valueCountAt(places[i]); next < end; next++) {
+        all[kept] = all[next];
+        kept +=
+            ~((all[next] - range.first()) | (range.end() - 1 - all[next])) >>> (Integer.SIZE - 1);
+      }
+      counts.append(kept - before);
     }
+    ordinals.setLength(kept);
+
     sizeIds();
     findIds(segment, field, 0, ordinals.length(), table);
   }

@@ -1,14 +1,13 @@
 package tessera.index.search.facet;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.search.request.Facet;
+import tessera.index.segment.OrdinalRange;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentCache;
 
@@ -25,22 +24,20 @@ final class RowDemand {
   /** Writing so many rows costs about what reading one doc through the columns does. */
   private static final int ROWS_PER_DOC = 4;
 
-  /** A field that fewer than one in so many searches ask for gets no cells. */
+  /** A field that fewer than one in so many searches ask for gets no cell. */
   private static final int MIN_SHARE = 32;
 
-  private static final class Asked {
-    final Field field;
-    long times;
+  /** So rows cost at most 24 bytes a listing. */
+  private static final int MAX_FIELDS = 8;
 
-    Asked(Field field) {
-      this.field = field;
-    }
-  }
+  /** A field with more values would fill the {@link ValueTable} with ones that nobody asks for. */
+  private static final int MAX_VALUES = 1 << 18;
+
+  /** Requests may name any number of attributes. */
+  private static final int MAX_WATCHED = 256;
 
   private final ReentrantLock lock = new ReentrantLock();
-
-  /** By a field's ordinal. */
-  private @Nullable Asked[] asked = {};
+  private final Map<Field, Long> timesAsked = new LinkedHashMap<>();
 
   private long searches;
   private long docsCounted;
@@ -66,39 +63,27 @@ final class RowDemand {
 
   private void note(Segment segment, List<Facet> facets, int docCount) {
     for (Facet facet : facets) {
-      if (facet.field().type() == FieldType.KEYWORD) {
-        askedOf(facet.field()).times++;
+      if (facet.ranges().isEmpty()
+          && (timesAsked.size() < MAX_WATCHED || timesAsked.containsKey(facet.field()))) {
+        timesAsked.merge(facet.field(), 1L, Long::sum);
       }
     }
     searches++;
     docsCounted += docCount;
     if (!hasChosen && searches >= MIN_SEARCHES && docsCounted * ROWS_PER_DOC >= segment.size()) {
       hasChosen = true;
-      RowLayout layout = new RowLayout(segment, mostAsked());
-      rows = layout.fields().isEmpty() ? null : FacetRows.allocate(segment, layout);
+      List<Field> fields = mostAsked(segment);
+      rows = fields.isEmpty() ? null : FacetRows.allocate(segment, fields);
     }
   }
 
-  private Asked askedOf(Field field) {
-    if (asked.length <= field.ordinal()) {
-      asked = Arrays.copyOf(asked, field.ordinal() + 1);
-    }
-    Asked own = asked[field.ordinal()];
-    if (own == null) {
-      own = new Asked(field);
-      asked[field.ordinal()] = own;
-    }
-    return own;
-  }
-
-  private List<Field> mostAsked() {
-    List<Asked> often = new ArrayList<>();
-    for (Asked one : asked) {
-      if (one != null && one.times * MIN_SHARE >= searches) {
-        often.add(one);
-      }
-    }
-    often.sort(Comparator.comparingLong(one -> -one.times));
-    return often.stream().map(one -> one.field).toList();
+  private List<Field> mostAsked(Segment segment) {
+    return timesAsked.entrySet().stream()
+        .filter(asked -> asked.getValue() * MIN_SHARE >= searches)
+        .sorted(Map.Entry.<Field, Long>comparingByValue().reversed())
+        .map(Map.Entry::getKey)
+        .filter(field -> OrdinalRange.of(segment, field).size() <= MAX_VALUES)
+        .limit(MAX_FIELDS)
+        .toList();
   }
 }

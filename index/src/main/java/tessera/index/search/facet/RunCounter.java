@@ -18,6 +18,7 @@ final class RunCounter {
   private final ValueCounts counts;
   private final IdReader reader;
   private final IntsRefBuilder ids = new IntsRefBuilder();
+  private final IntsRefBuilder sets = new IntsRefBuilder();
 
   /** The docs whose values of one field are in no row. */
   private final DocRuns rest = new DocRuns();
@@ -38,6 +39,9 @@ final class RunCounter {
       List<IntsRefBuilder> met,
       ValueTable table,
       SearchContext context) {
+    if (facets.stream().noneMatch(facet -> facet.ranges().isEmpty())) {
+      return;
+    }
     try {
       findRows(runs, facets, table);
       for (int i = 0; i < facets.size(); i++) {
@@ -74,12 +78,16 @@ final class RunCounter {
 
   private void count(DocRuns runs, Field field, IntsRefBuilder met, ValueTable table) {
     ids.clear();
+    sets.clear();
     rest.clear();
     for (int run = 0; run < runs.count(); run++) {
       int unread = readRows(runs, run, field, table);
       rest.add(runs.segment(run), runs.docs, unread, runs.end(run));
     }
     counts.add(ids, table, met);
+    if (sets.length() > 0) {
+      counts.addSets(sets, table.setsOf(field).members(), table, met);
+    }
     if (rest.count() > 0) {
       reader.read(field, rest, table);
       counts.add(reader.ids, table, met);
@@ -90,19 +98,22 @@ final class RunCounter {
   private int readRows(DocRuns runs, int run, Field field, ValueTable table) {
     FacetRows own = rows[run];
     int start = runs.start(run);
-    if (own == null || !own.has(field)) {
+    int cell = own == null ? -1 : own.cellOf(field);
+    if (own == null || cell < 0) {
       return start;
     }
     int idCount = ids.length();
+    int setCount = sets.length();
     int restCount = rest.count();
-    if (!own.read(runs.docs, start, rowEnds[run], field, ids)) {
+    if (!own.read(runs.docs, start, rowEnds[run], cell, ids, sets)) {
       int[] docs = runs.docs;
-      rest.addWhere(runs.segment(run), docs, start, rowEnds[run], doc -> own.leavesOut(doc, field));
+      rest.addWhere(runs.segment(run), docs, start, rowEnds[run], doc -> own.leavesOut(doc, cell));
     }
     if (own.wasFor(table)) {
       return rowEnds[run];
     }
     ids.setLength(idCount);
+    sets.setLength(setCount);
     rest.truncate(restCount);
     return start;
   }
@@ -119,7 +130,7 @@ final class RunCounter {
     }
     FacetRows own = most == 0 ? null : rows[neediest];
     if (own != null) {
-      own.advance(runs.segment(neediest), table, rest, reader);
+      own.advance(runs.segment(neediest), table, reader);
     }
   }
 }

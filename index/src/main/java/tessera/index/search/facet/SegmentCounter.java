@@ -7,6 +7,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.search.request.Facet;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.OrdinalRange;
 import tessera.index.segment.Segment;
 
 /**

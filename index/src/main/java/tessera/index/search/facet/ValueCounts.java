@@ -16,12 +16,15 @@ final class ValueCounts {
   private final TopValues topValues = new TopValues();
   private int[] counts = {};
 
+  /** By the number of a set. All are 0 between calls. */
+  private int[] setCounts = {};
+
   /** For each id just added, its count before. */
   private int[] before = {};
 
   /** Counts each id once. */
   void add(IntsRefBuilder ids, ValueTable table, IntsRefBuilder met) {
-    makeRoom(ids, table, met);
+    makeRoom(ids.length(), table, met);
     int[] each = ids.ints();
     for (int i = 0, count = ids.length(); i < count; i++) {
       before[i] = counts[each[i]]++;
@@ -31,13 +34,42 @@ final class ValueCounts {
 
   /** Counts each id as often as the slice says. */
   void add(IntsRefBuilder ids, SlotCounts.Slice slice, ValueTable table, IntsRefBuilder met) {
-    makeRoom(ids, table, met);
+    makeRoom(ids.length(), table, met);
     int[] each = ids.ints();
     for (int i = 0, count = ids.length(); i < count; i++) {
       before[i] = counts[each[i]];
       counts[each[i]] += slice.count(i);
     }
     listNew(ids, met);
+  }
+
+  /** Counts the members of each set once. It overwrites the sets' numbers. */
+  void addSets(IntsRefBuilder numbers, int[][] members, ValueTable table, IntsRefBuilder met) {
+    setCounts = ArrayUtil.growNoCopy(setCounts, members.length);
+    int[] sets = numbers.ints();
+    int distinct = 0;
+    for (int i = 0, count = numbers.length(); i < count; i++) {
+      int set = sets[i];
+      sets[distinct] = set;
+      distinct += (setCounts[set]++ - 1) >>> (Integer.SIZE - 1);
+    }
+    int memberCount = 0;
+    for (int i = 0; i < distinct; i++) {
+      memberCount += members[sets[i]].length;
+    }
+    makeRoom(memberCount, table, met);
+    int[] metIds = met.ints();
+    int metCount = met.length();
+    for (int i = 0; i < distinct; i++) {
+      int times = setCounts[sets[i]];
+      setCounts[sets[i]] = 0;
+      for (int id : members[sets[i]]) {
+        metIds[metCount] = id;
+        metCount += (counts[id] - 1) >>> (Integer.SIZE - 1);
+        counts[id] += times;
+      }
+    }
+    met.setLength(metCount);
   }
 
   /** The commonest of the values that a facet has met, whose counters it then clears. */
@@ -80,13 +112,13 @@ final class ValueCounts {
     met.setLength(kept);
   }
 
-  private void makeRoom(IntsRefBuilder ids, ValueTable table, IntsRefBuilder met) {
+  private void makeRoom(int idCount, ValueTable table, IntsRefBuilder met) {
     int size = table.size();
     if (counts.length < size) {
       counts = Arrays.copyOf(counts, Integer.highestOneBit(2 * size - 1));
     }
-    before = ArrayUtil.growNoCopy(before, ids.length());
-    met.grow(Math.min(size, met.length() + ids.length()) + 1);
+    before = ArrayUtil.growNoCopy(before, idCount);
+    met.grow(Math.min(size, met.length() + idCount) + 1);
   }
 
   /** Apart from the counting, where a store that waited for a counter would hold up later loads. */

@@ -84,7 +84,7 @@ public final class ValuePages {
       case GroupedValues own -> {
         GroupedValues all =
             before instanceof GroupedValues kept ? kept : new GroupedValues(facet, budget);
-        own.pairs().forEach(pair -> all.add(BytesRef.deepCopyOf(pair)));
+        own.pairs().forEach(all::add);
         yield all;
       }
       case FacetResult.Ranges _, Histogram _ -> page;

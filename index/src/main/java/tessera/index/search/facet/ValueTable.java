@@ -5,6 +5,8 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -16,6 +18,7 @@ import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.memory.HeapBudget;
+import tessera.index.schema.Field;
 import tessera.index.search.request.Facet;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.SegmentCache;
@@ -70,6 +73,9 @@ final class ValueTable {
   private final AtomicReferenceArray<long[]> shards = new AtomicReferenceArray<>(1 << SHARD_BITS);
 
   private final int[] shardSizes = new int[1 << SHARD_BITS];
+  private final Map<Field, ValueSets> sets = new ConcurrentHashMap<>();
+  private final AtomicLong roomForSets;
+
   private long sizeBytes;
   private volatile int size;
 
@@ -77,6 +83,7 @@ final class ValueTable {
     this.serial = serial;
     maxValues = Math.min(budget.facetValues(), 1 << ID_BITS);
     maxBytes = budget.facetBytes();
+    roomForSets = new AtomicLong(maxBytes / 2 / Integer.BYTES);
     for (int shard = 0; shard < shards.length(); shard++) {
       shards.set(shard, new long[8]);
     }
@@ -134,6 +141,11 @@ final class ValueTable {
       int id = find(wanted[i].get(), hashes[i]);
       ids[i] = id >= 0 ? id : add(wanted[i].get(), hashes[i]);
     }
+  }
+
+  /** Only for a field that some rows hold. */
+  ValueSets setsOf(Field field) {
+    return sets.computeIfAbsent(field, _ -> new ValueSets(roomForSets));
   }
 
   byte[] key(int id) {

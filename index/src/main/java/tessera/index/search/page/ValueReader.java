@@ -1,47 +1,56 @@
 package tessera.index.search.page;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
-import tessera.index.io.PrefetchBatch;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.search.collect.Hit;
+import tessera.index.search.collect.Window;
 import tessera.index.segment.ColumnValues;
 
 /** Reads hits' values of a keyword or numeric field, as bytes that are the same in any segment. */
 final class ValueReader {
   /** The cache misses of so many hits overlap. */
-  private static final int GROUP = 32;
-
-  private final Field field;
+  private static final int RUN = 64;
 
   private final ColumnValues values;
 
-  private final int[] doc = new int[1];
+  // Those of the entries from an index on, but for any that were too large to read ahead.
+  private List<SortedHit<Hit>> entries = List.of();
+  private int first;
+  private final List<@Nullable List<BytesRef>> read =
+      new ArrayList<>(Collections.nCopies(RUN, null));
 
   ValueReader(Field field) {
-    this.field = field;
     values = new ColumnValues(field);
   }
 
   /** Those of the entry at an index. It is quickest when asked for each in turn. */
-  List<BytesRef> valuesOf(List<SortedHit<Hit>> entries, int index) {
-    if (index % GROUP == 0) {
-      load(entries.subList(index, Math.min(entries.size(), index + GROUP)));
+  @SuppressWarnings("ReferenceEquality") // Another list is another round.
+  List<BytesRef> valuesOf(List<SortedHit<Hit>> hits, int index) {
+    if (hits != entries || index < first || index >= first + RUN) {
+      entries = hits;
+      first = index;
+      readRun();
     }
-    Hit hit = entries.get(index).hit();
-    return values.of(hit.live(), hit.doc());
+    List<BytesRef> own = read.get(index - first);
+    Hit hit = hits.get(index).hit();
+    return own != null ? own : values.of(hit.live(), hit.doc());
   }
 
-  private void load(List<SortedHit<Hit>> group) {
-    int sum = 0;
-    for (SortedHit<Hit> entry : group) {
-      Hit hit = entry.hit();
-      doc[0] = hit.doc();
-      sum +=
-          field.type().isNumeric()
-              ? hit.live().numbers(field).load(hit.doc())
-              : hit.segment().keywords(field).load(doc, 1);
+  private void readRun() {
+    Window run = Window.inAnyOrder(RUN);
+    for (int i = first; i < Math.min(entries.size(), first + RUN); i++) {
+      run.add(entries.get(i).hit());
     }
-    PrefetchBatch.keep(sum);
+    run.bySegment(
+        (live, rows, docs, count) -> {
+          List<List<BytesRef>> own = values.of(live, docs, count);
+          for (int i = 0; i < count; i++) {
+            read.set(rows[i], i < own.size() ? own.get(i) : null);
+          }
+        });
   }
 }

@@ -1,4 +1,4 @@
-package tessera.index.search.facet;
+package tessera.index.segment;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,21 +8,19 @@ import tessera.index.columns.KeywordColumn;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
-import tessera.index.segment.Segment;
-import tessera.index.segment.SegmentCache;
 import tessera.index.terms.Term;
 
 /**
- * The ordinals of a segment's column that one facet counts, from the first up to the end. That is
- * all of them for a keyword field, and a run of them for one of many {@link Attributes}.
+ * The ordinals of a segment's column that belong to one field, from the first up to the end. That
+ * is all of them for a keyword field, and a run of them for one of many {@link Attributes}.
  */
-record OrdinalRange(int first, int end) {
+public record OrdinalRange(int first, int end) {
   private static final SegmentCache.Key<Map<Field, OrdinalRange>> KEY = new SegmentCache.Key<>();
 
   /** A segment remembers the ranges of no more attributes than this. */
   private static final int MAX_KEPT = 256;
 
-  static OrdinalRange of(Segment segment, Field field) {
+  public static OrdinalRange of(Segment segment, Field field) {
     KeywordColumn column = segment.keywords(field);
     if (field.type() != FieldType.ATTRIBUTES) {
       return new OrdinalRange(0, column.valueCount());
@@ -39,12 +37,16 @@ record OrdinalRange(int first, int end) {
     return range;
   }
 
-  int size() {
+  public int size() {
     return end - first;
   }
 
+  public boolean has(int ordinal) {
+    return ordinal >= first && ordinal < end;
+  }
+
   /** As {@link KeywordColumn#ordinals}, for those in this range. */
-  void read(KeywordColumn column, long[] places, int from, int to, IntsRefBuilder into) {
+  public void read(KeywordColumn column, long[] places, int from, int to, IntsRefBuilder into) {
     if (size() == column.valueCount()) {
       column.ordinals(places, from, to, into);
     } else if (size() > 0) {
