@@ -6,6 +6,8 @@ import static tessera.index.text.HeadlineTokens.LENGTH_SHIFT;
 import static tessera.index.text.HeadlineTokens.MAX_SHORT_BYTES;
 import static tessera.index.text.HeadlineTokens.OPENS_VALUE;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.io.ShortBytes;
@@ -44,13 +46,28 @@ public final class HeadlineSplitter {
   public void add(BytesRef value, boolean isTitle) {
     flags = OPENS_VALUE | (isTitle ? IN_TITLE : 0);
     try {
-      BytesRef text = takeShown(value);
-      int end = text.offset + text.length;
-      for (int at = text.offset; at < end; ) {
-        at = addPlainThenStretch(text.bytes, at, end);
-      }
+      addShown(takeShown(value));
     } catch (RuntimeException | StackOverflowError fault) {
       Analysis.reportFault(value, fault);
+    }
+  }
+
+  /** What {@link Tokens#of} gives, and sooner if the text is plain. */
+  public static List<String> tokensOf(String shown, Analysis analysis) {
+    BytesRefBuilder split = new BytesRefBuilder();
+    new HeadlineSplitter(analysis, split).addShown(new BytesRef(shown));
+    List<String> tokens = new ArrayList<>();
+    HeadlineTokens token = new HeadlineTokens();
+    for (token.reset(split); token.next(); ) {
+      tokens.add(new String(token.bytes(), token.offset(), token.length(), UTF_8));
+    }
+    return tokens;
+  }
+
+  private void addShown(BytesRef text) {
+    int end = text.offset + text.length;
+    for (int at = text.offset; at < end; ) {
+      at = addPlainThenStretch(text.bytes, at, end);
     }
   }
 

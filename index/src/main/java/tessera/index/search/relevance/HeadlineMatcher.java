@@ -14,6 +14,8 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.io.ShortBytes;
 import tessera.index.search.request.Signal;
+import tessera.index.text.Analysis;
+import tessera.index.text.HeadlineSplitter;
 import tessera.index.text.HeadlineTokens;
 import tessera.index.text.Plurals;
 import tessera.index.text.Tokens;
@@ -58,8 +60,8 @@ final class HeadlineMatcher {
   /** Of the headline's tokens that may be the query's: the header, above where the text starts. */
   private long[] likely = new long[64];
 
-  HeadlineMatcher(String query, boolean prefix) {
-    List<String> tokens = Tokens.of(query);
+  HeadlineMatcher(String query, boolean prefix, Analysis analysis) {
+    List<String> tokens = HeadlineSplitter.tokensOf(query, analysis);
     weights = new int[1 + 3 * tokens.size()];
     lastHolders = new int[weights.length];
     pairKeys = new long[Integer.highestOneBit(16 * tokens.size() + 1)];

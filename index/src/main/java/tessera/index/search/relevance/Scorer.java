@@ -31,7 +31,8 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     if (sought.count() > 0) {
       parts.add(new Nearness(sought, query.parsed().hasMeasure()));
     }
-    HeadlineMatcher matcher = new HeadlineMatcher(query.text(), query.matchOptions().prefix());
+    HeadlineMatcher matcher =
+        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), view.schema().analysis());
     if (matcher.hasWords()) {
       parts.add(new HeadlineScorer(view, matcher, context));
     }

@@ -44,7 +44,8 @@ class HeadlineMatcherTest {
     splitter.add(new BytesRef(brand == null ? "" : brand), false);
     Scores scores = new Scores(new long[1]);
 
-    new HeadlineMatcher(query.replace("*", ""), query.endsWith("*")).score(tokens, scores, 0);
+    new HeadlineMatcher(query.replace("*", ""), query.endsWith("*"), Schema.listings().analysis())
+        .score(tokens, scores, 0);
 
     assertThat(List.of(Signal.WHOLE_WORD, Signal.EXACT_FORM, Signal.ADJACENT, Signal.TITLE_SHARE))
         .extracting(signal -> scores.shares(signal)[0])
