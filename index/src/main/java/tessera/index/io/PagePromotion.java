@@ -16,8 +16,13 @@ final class PagePromotion implements Runnable {
 
   @Override
   public void run() {
+    BackgroundWork.run(this::promoteAll);
+  }
+
+  private void promoteAll() {
     for (long at = 0; at < memory.byteSize() && !isCancelled; at += HUGE_PAGE_BYTES) {
       promote(memory.asSlice(at, HUGE_PAGE_BYTES));
+      BackgroundWork.giveWay();
     }
   }
 

@@ -25,8 +25,14 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(1);
   private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(10);
 
+  /** Shorter waits are usual on a busy node, and background work could never wait them all out. */
+  private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Late reads let the others pass, so a slow second is better waited out than shed. */
+  private static final long TOLERATED_BACKLOG_NANOS = MILLISECONDS.toNanos(250);
+
   private final HttpLoops group;
-  private final ReadQueue reads = new ReadQueue();
+  private final ReadQueue reads = new ReadQueue(System.nanoTime(), () -> TOLERATED_BACKLOG_NANOS);
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final Queue<Runnable> beforePoll = new ArrayDeque<>();
@@ -37,6 +43,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
 
   private long answeredUntilNanos;
   private boolean behind;
+  private boolean hasBacklog;
   private volatile boolean idle = true;
 
   HttpLoop(HttpLoops group, Executor executor, IoHandlerFactory transport) {
@@ -124,6 +131,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     if (behind) {
       group.wakeIdle(queued / 2);
     }
+    setBacklog(behind && reads.longestWaitNanos(System.nanoTime()) > BACKLOG_NANOS);
   }
 
   /** Returns whether the round's time ran out. */
@@ -154,6 +162,13 @@ final class HttpLoop extends SingleThreadIoEventLoop {
     if (behind != now) {
       behind = now;
       group.setBehind(this, now);
+      setBacklog(false);
+    }
+  }
+
+  private void setBacklog(boolean now) {
+    if (hasBacklog != now) {
+      hasBacklog = now;
       BackgroundWork.setBacklog(now);
     }
   }

@@ -93,7 +93,9 @@ final class LoadShedder {
     }
     room = nextRoom(elapsedNanos);
     tolerated = nextTolerated(elapsedNanos, nowNanos);
-    lateWindows = late && answered > 0 ? lateWindows + 1 : 0;
+    // A few reads that are being passed wait long in a short queue, so the mean must be long too.
+    boolean isMeanLate = answered > 0 && shortest * elapsedNanos >= answered * LATE_NANOS;
+    lateWindows = late && isMeanLate ? lateWindows + 1 : 0;
     shortestOfLate[lateWindows % shortestOfLate.length] = shortest;
     if (isStanding()) {
       shedding = true;

@@ -57,6 +57,11 @@ public final class ReadQueue {
     return (prompt.isEmpty() || waitedNanos > PATIENCE_NANOS ? oldest : prompt).remove().answer();
   }
 
+  /** That of the oldest read, or 0 if there is none. */
+  synchronized long longestWaitNanos(long nowNanos) {
+    return size() == 0 ? 0 : longestWait(late.isEmpty() ? prompt : late, nowNanos);
+  }
+
   public synchronized int size() {
     return prompt.size() + late.size();
   }

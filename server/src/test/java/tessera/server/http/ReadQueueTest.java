@@ -8,6 +8,8 @@ import static tessera.server.http.ReadQueue.PATIENCE_NANOS;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadQueueTest {
   private final ReadQueue queue = new ReadQueue();
@@ -37,6 +39,22 @@ class ReadQueueTest {
     offer("prompt", PATIENCE_NANOS);
     drainAt(PATIENCE_NANOS + 1);
     assertThat(answered).containsExactly("late", "prompt");
+  }
+
+  /** The clients that a stall has made late wait on, since the others keep the loop busy. */
+  @ParameterizedTest
+  @ValueSource(ints = {24, 40, 64})
+  void clientsThatEachWaitForTheirAnswerAreNotShedForBeingPassed(int clients) {
+    long searchNanos = 250_000;
+    long now = 0;
+    for (int turn = 0; turn < 40_000; turn++) {
+      while (queue.size() < clients) {
+        offer("any", now);
+      }
+      requireNonNull(queue.take(startNanos + now)).run();
+      now += turn % 1_000 == 0 ? LATE_NANOS - 8 * searchNanos : searchNanos;
+    }
+    assertThat(answered).doesNotContain("refused");
   }
 
   private void offer(String name, long atNanos) {

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
 import tessera.index.memory.HeapBudget;
 import tessera.store.context.StoreContext;
@@ -108,8 +109,11 @@ public final class DeltaCache {
         blob,
         sources,
         () ->
-            DeltaSteps.assemble(
-                delta, sources.stream().map(Extent::bytes).toList(), literals, length),
+            // It never pauses, but its time counts towards the pauses of a large file's writing.
+            BackgroundWork.call(
+                () ->
+                    DeltaSteps.assemble(
+                        delta, sources.stream().map(Extent::bytes).toList(), literals, length)),
         chunk -> {
           chunk.ifPresent(_ -> keep(blob, offset, delta));
           done.accept(chunk);

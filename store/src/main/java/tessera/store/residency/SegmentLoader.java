@@ -1,5 +1,6 @@
 package tessera.store.residency;
 
+import tessera.index.io.BackgroundWork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,7 +98,7 @@ final class SegmentLoader {
         deriving = true;
         run(
             List.of(SegmentEdition.inUse(segment)),
-            () -> deriveMore(segment),
+            () -> BackgroundWork.call(() -> deriveMore(segment)),
             () -> deriving = false,
             failures -> failures.forEach(this::setAside));
       }

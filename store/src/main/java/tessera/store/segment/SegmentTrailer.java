@@ -1,5 +1,6 @@
 package tessera.store.segment;
 
+import tessera.index.io.BackgroundWork;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -72,7 +73,10 @@ public record SegmentTrailer(long offset, int listings, int deletes, Extent chan
         in.readBytes(legacy, 0, legacy.length);
         return new PatchSet(legacy);
       }
-      PatchSet.readInPieces(in, in::remainingBytes, patches::apply);
+      PatchSet.readInPieces(in, in::remainingBytes, piece -> {
+            patches.apply(piece);
+            BackgroundWork.giveWay();
+          });
       return PatchSet.EMPTY;
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
