@@ -1,5 +1,6 @@
 package tessera.cli;
 
+import tessera.index.io.HeapPages;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -143,6 +144,7 @@ final class NodeCommand implements Callable<Integer> {
       LoggerFactory.getLogger(NodeCommand.class)
           .info("{} listens for clients on {} and for nodes on {}", name, http, peer);
       server.setSlowThreshold(slowRequest);
+      HeapPages.keepBacked();
       coordinators.secureOwnership(tls, insecureOption.secrets, data);
       awaitSignal();
       server.drain(drainDelay);

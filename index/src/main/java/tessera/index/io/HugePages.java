@@ -32,7 +32,7 @@ public final class HugePages {
 
   static final long HUGE_PAGE_BYTES = 2 << 20;
 
-  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
   private HugePages() {}
 
