@@ -28,6 +28,7 @@ final class PatchJournal {
   private static final int LENGTH_AND_DEPTH = 2;
   private static final int HEADER_WORDS = 3;
   private static final int MAX_DEPTH = 0xFF;
+  private static final int USUAL_ENTRY_BYTES = 32;
 
   private static final int PAGE_WORDS_PER_DOC = 2;
   private static final int MIN_PAGE_WORDS = 1 << 10;
@@ -111,6 +112,27 @@ final class PatchJournal {
     MemorySegment page = pages[stamp >>> pageShift];
     MemorySegment.copy(page, JAVA_BYTE, overlayOffset(stamp), bytes, 0, bytes.length);
     return new Overlay(bytes);
+  }
+
+  /** As {@link #overlay}, with no copy on the way. */
+  void copy(int stamp, int doc, PatchSet.Builder set) {
+    int length = length(stamp);
+    if (length > Overlay.EMPTY.bytes().length) {
+      set.add(doc, pages[stamp >>> pageShift], overlayOffset(stamp), length);
+    }
+  }
+
+  /** Brings some entries into the cache. Any may be {@link #NONE}, once there is a page. */
+  void load(int[] stamps, int count) {
+    MemorySegment[] all = pages;
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      MemorySegment page = all[stamps[i] >>> pageShift];
+      long start = (long) offsetOf(stamps[i]) * WORD_BYTES;
+      sum += page.get(JAVA_BYTE, start);
+      sum += page.get(JAVA_BYTE, Math.min(start + USUAL_ENTRY_BYTES, page.byteSize() - 1));
+    }
+    PrefetchBatch.keep(sum);
   }
 
   void addTo(PrefetchBatch prefetch, int stamp) {

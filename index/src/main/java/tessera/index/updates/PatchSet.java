@@ -1,5 +1,7 @@
 package tessera.index.updates;
 
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -170,14 +172,26 @@ public record PatchSet(byte[] bytes) {
 
     public Builder add(int doc, Overlay overlay) {
       if (!overlay.isEmpty()) {
-        if (out.length() == 0) {
-          out.append(MARK);
-        }
-        Varints.append(out, doc);
-        Varints.append(out, overlay.bytes().length);
+        open(doc, overlay.bytes().length);
         out.append(overlay.bytes(), 0, overlay.bytes().length);
       }
       return this;
+    }
+
+    /** The same, for the bytes of an overlay that is not empty. */
+    void add(int doc, MemorySegment memory, long offset, int length) {
+      open(doc, length);
+      out.grow(out.length() + length);
+      MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, out.bytes(), out.length(), length);
+      out.setLength(out.length() + length);
+    }
+
+    private void open(int doc, int length) {
+      if (out.length() == 0) {
+        out.append(MARK);
+      }
+      Varints.append(out, doc);
+      Varints.append(out, length);
     }
 
     public int sizeBytes() {

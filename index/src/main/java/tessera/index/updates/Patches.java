@@ -158,6 +158,48 @@ public final class Patches {
     return entry;
   }
 
+  /** Lists the docs of a range that any patch has touched, and returns how many those are. */
+  public int listPatched(int fromDoc, int toDoc, int[] docs) {
+    OffHeapInts all = heads;
+    int count = 0;
+    for (int doc = fromDoc; all != null && doc < toDoc; doc++) {
+      docs[count] = doc;
+      count += all.get(doc) == PatchJournal.NONE ? 0 : 1;
+    }
+    return count;
+  }
+
+  /**
+   * Finds the entry that a snapshot sees of each doc. All go back one step at a time, so that their
+   * cache misses overlap.
+   */
+  public void findEntries(int[] docs, int count, int seen, int[] entries) {
+    int[] later = new int[count];
+    int laterCount = 0;
+    for (int i = 0; i < count; i++) {
+      entries[i] = head(docs[i]);
+      later[laterCount] = i;
+      laterCount += entries[i] > seen ? 1 : 0;
+    }
+    while (laterCount > 0) {
+      for (int i = 0; i < laterCount; i++) {
+        entries[later[i]] = journal.previous(entries[later[i]]);
+      }
+      int left = 0;
+      for (int i = 0; i < laterCount; i++) {
+        later[left] = later[i];
+        left += entries[later[i]] > seen ? 1 : 0;
+      }
+      laterCount = left;
+    }
+    journal.load(entries, count);
+  }
+
+  /** Adds the overlay of one of {@link #findEntries} to a set. */
+  public void copyEntry(int doc, int entry, PatchSet.Builder set) {
+    journal.copy(entry, doc, set);
+  }
+
   /** The first of the two cache misses on the way to a doc's overlay. */
   public void addHead(int doc, PrefetchBatch prefetch) {
     OffHeapInts all = heads;

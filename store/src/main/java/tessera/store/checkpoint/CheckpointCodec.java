@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.LengthPrefixed;
 import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
-import tessera.index.io.PrefetchBatch;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
@@ -99,7 +98,7 @@ public final class CheckpointCodec {
   private static final int PATCH_SET_BYTES = 1 << 20;
 
   /** Overlays lie all over their journal, and cache misses overlap if they are taken together. */
-  private static final int DOCS_FETCHED_AT_ONCE = 128;
+  private static final int DOCS_COPIED_AT_ONCE = 512;
 
   /** Finds the parts that a checkpoint names. */
   public interface Locator {
@@ -527,18 +526,19 @@ public final class CheckpointCodec {
 
   private static void writePatches(DataOutput out, LiveSegment live) throws IOException {
     PatchSet.Builder set = new PatchSet.Builder();
-    PrefetchBatch prefetch = new PrefetchBatch();
     int size = live.patched() > 0 ? live.segment().size() : 0;
-    for (int doc = 0; doc < size; doc++) {
-      if (doc % DOCS_FETCHED_AT_ONCE == 0) {
-        BackgroundWork.giveWay();
-        for (int next = doc; next < Math.min(size, doc + DOCS_FETCHED_AT_ONCE); next++) {
-          live.patches().addOverlay(next, prefetch);
+    int[] docs = new int[DOCS_COPIED_AT_ONCE];
+    int[] entries = new int[DOCS_COPIED_AT_ONCE];
+    for (int from = 0; from < size; from += docs.length) {
+      BackgroundWork.giveWay();
+      int count = live.patches().listPatched(from, Math.min(size, from + docs.length), docs);
+      count = live.keepLive(docs, count);
+      live.patches().findEntries(docs, count, live.patched(), entries);
+      for (int i = 0; i < count; i++) {
+        live.patches().copyEntry(docs[i], entries[i], set);
+        if (set.sizeBytes() >= PATCH_SET_BYTES) {
+          set.build().write(out);
         }
-        prefetch.fetch();
-      }
-      if (live.isLive(doc) && set.add(doc, live.overlay(doc)).sizeBytes() >= PATCH_SET_BYTES) {
-        set.build().write(out);
       }
     }
     if (set.sizeBytes() > 0) {
