@@ -26,6 +26,11 @@ public final class Log {
   /** About half a second of a busy log, which is as far as healthy children trail. */
   public static final long MAX_CACHED_BYTES = 16 << 20;
 
+  /**
+   * Enough for a node whose children, if it has any, are level. Each collection copies the cache.
+   */
+  private static final long LEAST_CACHED_BYTES = 2 << 20;
+
   private static final int MAX_CACHED_RECORDS = 1024;
 
   private static final Duration SLOW_SYNC = Duration.ofMillis(50);
@@ -42,6 +47,7 @@ public final class Log {
   private final NavigableMap<LogPosition, List<Blob>> needs = new TreeMap<>();
   private final NavigableMap<LogPosition, LogRecord> cache = new TreeMap<>();
   private long cachedBytes;
+  private long recordsSinceMiss = Integer.MAX_VALUE;
   private long nextFileNumber;
   private LogPosition retainedAfter;
   private LogId last;
@@ -99,8 +105,7 @@ public final class Log {
 
   public LogRecord read(LogPosition position) {
     LogFile file = fileOf(position);
-    LogRecord cached = cache.get(position);
-    return cached != null ? cached : file.read(position.value());
+    return cached(position).orElseGet(() -> file.read(position.value()));
   }
 
   public RecordReader reader(LogPosition position) {
@@ -133,8 +138,9 @@ public final class Log {
     advanceTo(record);
     cache.put(record.id().position(), record);
     cachedBytes += record.heapBytes();
-    while (cache.size() > MAX_CACHED_RECORDS
-        || (cachedBytes > MAX_CACHED_BYTES && cache.size() > 1)) {
+    long mostBytes =
+        recordsSinceMiss++ < 4 * MAX_CACHED_RECORDS ? MAX_CACHED_BYTES : LEAST_CACHED_BYTES;
+    while (cache.size() > MAX_CACHED_RECORDS || (cachedBytes > mostBytes && cache.size() > 1)) {
       cachedBytes -= cache.pollFirstEntry().getValue().heapBytes();
     }
   }
@@ -269,7 +275,11 @@ public final class Log {
   }
 
   Optional<LogRecord> cached(LogPosition position) {
-    return Optional.ofNullable(cache.get(position));
+    LogRecord record = cache.get(position);
+    if (record == null) {
+      recordsSinceMiss = 0;
+    }
+    return Optional.ofNullable(record);
   }
 
   boolean needsFiles(LogPosition position) {
