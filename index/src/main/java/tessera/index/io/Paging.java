@@ -105,8 +105,14 @@ public final class Paging {
     }
   }
 
+  /** As {@link #fetch}, for all the stored listings, which searches then need not doubt. */
+  void fetchStored(long length) {
+    fetch(0, length);
+    checksLeft = 0;
+  }
+
   /** Waits until a range is in memory, and mapped. */
-  void fetch(long offset, long length) {
+  private void fetch(long offset, long length) {
     try {
       if (file.isMapped()) {
         Unmapper.inSteps(file.asSlice(offset, length), MemorySegment::load);

@@ -52,7 +52,12 @@ public final class ListingReader {
 
   /** False if reading one of their stored listings may have to wait for the disk. */
   public static boolean areInMemory(List<LiveSegment> segments) {
-    return segments.stream().noneMatch(live -> live.segment().bytes().paging().hasMissedLately());
+    for (int i = 0; i < segments.size(); i++) {
+      if (segments.get(i).segment().bytes().paging().hasMissedLately()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void add(LiveSegment live, int doc) {
