@@ -1,5 +1,10 @@
 package tessera.store.config;
 
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.core.JsonParser;
+import java.io.ByteArrayOutputStream;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
@@ -30,6 +35,7 @@ public final class NamedMembers {
         .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
         // A refusal may quote half of a surrogate pair from a client's request.
         .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
+        .addModule(new SimpleModule().addDeserializer(byte[].class, new WholeBytes()))
         .annotationIntrospector(new DeclaredNulls());
   }
 
@@ -43,6 +49,26 @@ public final class NamedMembers {
       return CONFIGS.readValue(bytes, Config.class);
     } catch (JacksonException unreadable) {
       throw new IOException("a configuration cannot be read", unreadable);
+    }
+  }
+
+  /** Copies a byte string once. Jackson would copy a long one three times, to bound its memory. */
+  private static final class WholeBytes extends ValueDeserializer<byte[]> {
+    private static final class Sink extends ByteArrayOutputStream {
+      Sink() {
+        super(0);
+      }
+
+      byte[] take() {
+        return count == buf.length ? buf : toByteArray();
+      }
+    }
+
+    @Override
+    public byte[] deserialize(JsonParser parser, DeserializationContext context) {
+      Sink sink = new Sink();
+      parser.readBinaryValue(sink);
+      return sink.take();
     }
   }
 
