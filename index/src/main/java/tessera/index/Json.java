@@ -1,5 +1,6 @@
 package tessera.index;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
@@ -52,6 +53,9 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
+  /** For text this short, setting up a decoder takes longer than the decoding. */
+  private static final int SHORT_BYTES = 4096;
+
   private static final int MAX_EXCERPT_CHARS = 64;
   private static final int MAX_CAUSE_CHARS = 256;
 
@@ -64,18 +68,27 @@ public final class Json {
 
   /** Reads one value from a client, or throws a {@link Refusal}. No input gives a missing node. */
   public static JsonNode read(byte[] json) {
-    int malformedAt = firstMalformed(json);
+    boolean isShortAscii = json.length <= SHORT_BYTES && isAscii(json);
+    int malformedAt = isShortAscii ? json.length : firstMalformed(json);
     if (malformedAt < json.length) {
       throw INVALID_REQUEST.because(
           "not valid JSON: byte " + (malformedAt + 1) + " is not valid UTF-8");
     }
     try {
-      return MAPPER.readTree(json);
+      return isShortAscii ? MAPPER.readTree(new String(json, ISO_8859_1)) : MAPPER.readTree(json);
     } catch (JacksonException e) {
       throw refusal(e);
     } catch (NumberFormatException e) {
       throw INVALID_REQUEST.because("a number's exponent is out of range");
     }
+  }
+
+  private static boolean isAscii(byte[] bytes) {
+    int all = 0;
+    for (byte each : bytes) {
+      all |= each;
+    }
+    return all >= 0;
   }
 
   /** Where the bytes stop being UTF-8, or their length. */

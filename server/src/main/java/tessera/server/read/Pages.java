@@ -276,7 +276,11 @@ final class Pages implements ReadWork, GatheredWork {
   }
 
   private List<JsonNode> members() {
-    return sources.stream().map(Source::members).toList();
+    List<JsonNode> members = new ArrayList<>(count());
+    for (Source source : sources) {
+      members.add(source.members());
+    }
+    return members;
   }
 
   /** Returns whether all are light. */

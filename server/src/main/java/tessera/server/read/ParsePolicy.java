@@ -50,8 +50,10 @@ final class ParsePolicy {
       chars += length;
       analysedChars += ANALYSED.contains(name) ? length : 0;
     } else if (json.isArray()) {
-      json.forEach(element -> add("", element));
-    } else {
+      for (int i = 0; i < json.size(); i++) {
+        add("", json.get(i));
+      }
+    } else if (json.isObject()) {
       for (Map.Entry<String, JsonNode> member : json.properties()) {
         add(member.getKey(), member.getValue());
       }

@@ -1,5 +1,6 @@
 package tessera.index.search.request;
 
+import java.util.StringJoiner;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
@@ -148,8 +149,20 @@ public record Facet(
     List<Range> ranges = new ArrayList<>(list.size());
     for (JsonNode value : list) {
       ConditionReader.Range range = ConditionReader.range(field, value);
-      ranges.add(new Range(value.toString(), range.min(), range.max()));
+      ranges.add(new Range(jsonOf(value), range.min(), range.max()));
     }
     return ranges;
+  }
+
+  /** The JSON of a valid range, whose names need no escapes. Setting up a writer takes longer. */
+  private static String jsonOf(JsonNode range) {
+    if (!range.isObject()) {
+      return range.isIntegralNumber() ? range.asString() : range.toString();
+    }
+    StringJoiner json = new StringJoiner(",", "{", "}");
+    for (Map.Entry<String, JsonNode> bound : range.properties()) {
+      json.add('"' + bound.getKey() + "\":" + jsonOf(bound.getValue()));
+    }
+    return json.toString();
   }
 }
