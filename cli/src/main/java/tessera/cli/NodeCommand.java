@@ -1,6 +1,5 @@
 package tessera.cli;
 
-import tessera.index.io.HeapPages;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -21,6 +20,7 @@ import tessera.cluster.env.NodeSettings;
 import tessera.cluster.net.Address;
 import tessera.cluster.runtime.RunningNode;
 import tessera.cluster.zookeeper.CoordinatorTls;
+import tessera.index.io.HeapPages;
 import tessera.index.text.Analysis;
 import tessera.server.HttpServer;
 import tessera.server.ListenerSettings;

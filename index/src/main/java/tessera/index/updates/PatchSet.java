@@ -1,8 +1,8 @@
 package tessera.index.updates;
 
-import java.lang.foreign.ValueLayout;
-import java.lang.foreign.MemorySegment;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package tessera.store.residency;
 
-import tessera.index.io.BackgroundWork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import tessera.index.io.BackgroundWork;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.index.segment.Headlines;

@@ -1,6 +1,5 @@
 package tessera.store.segment;
 
-import tessera.index.io.BackgroundWork;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -11,6 +10,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.OutputStreamDataOutput;
+import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
@@ -73,7 +73,10 @@ public record SegmentTrailer(long offset, int listings, int deletes, Extent chan
         in.readBytes(legacy, 0, legacy.length);
         return new PatchSet(legacy);
       }
-      PatchSet.readInPieces(in, in::remainingBytes, piece -> {
+      PatchSet.readInPieces(
+          in,
+          in::remainingBytes,
+          piece -> {
             patches.apply(piece);
             BackgroundWork.giveWay();
           });

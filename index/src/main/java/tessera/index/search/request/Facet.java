@@ -1,6 +1,5 @@
 package tessera.index.search.request;
 
-import java.util.StringJoiner;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
