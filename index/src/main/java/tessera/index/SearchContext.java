@@ -10,4 +10,24 @@ public interface SearchContext {
    * between batches of work, so it must be cheap. It may wait for other reads, so no lock is held.
    */
   void check();
+
+  default SearchProfile profile() {
+    return SearchProfile.OFF;
+  }
+
+  /** The same read, whose work goes into another profile. */
+  default SearchContext with(SearchProfile other) {
+    SearchContext outer = this;
+    return new SearchContext() {
+      @Override
+      public void check() {
+        outer.check();
+      }
+
+      @Override
+      public SearchProfile profile() {
+        return other;
+      }
+    };
+  }
 }

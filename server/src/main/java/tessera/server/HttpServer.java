@@ -68,7 +68,7 @@ public final class HttpServer implements AutoCloseable {
             exports,
             previous,
             warmup,
-            new Metrics(io, listenerSettings.certificateExpiry(), searches.log()::unmatched),
+            new Metrics(io, listenerSettings.certificateExpiry(), searches.log()),
             listenerSettings.accessPolicy());
     this.asks = new AskHandler(service, searches, exports, routes);
     this.listener =

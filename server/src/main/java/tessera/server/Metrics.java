@@ -1,5 +1,6 @@
 package tessera.server;
 
+import tessera.server.read.SearchLog;
 import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tessera.cluster.api.IoTotals;
 import tessera.cluster.api.NodeStatus;
@@ -64,13 +64,13 @@ final class Metrics {
 
   private final Supplier<Optional<Instant>> certificateExpiry;
 
-  private final LongSupplier unmatchedSearches;
+  private final SearchLog searches;
 
   Metrics(
       Supplier<IoTotals> io,
       Supplier<Optional<Instant>> certificateExpiry,
-      LongSupplier unmatchedSearches) {
-    this.unmatchedSearches = unmatchedSearches;
+      SearchLog searches) {
+    this.searches = searches;
     this.certificateExpiry = certificateExpiry;
     this.io = io;
   }
@@ -143,7 +143,8 @@ final class Metrics {
         counter(
             "unmatched_searches",
             "Searches that matched no listing",
-            unmatchedSearches.getAsLong()),
+            searches.unmatched()),
+        counter("shared_searches", "Searches given an identical one's answer", searches.shared()),
         counter("merges", "Merges installed since the process started", store.merges()),
         counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),
         counter("peer_received_bytes", "Bytes received from other nodes", moved.receivedBytes()),

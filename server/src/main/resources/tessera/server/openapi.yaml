@@ -72,6 +72,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
         - {name: after, in: query, schema: {type: string}}
         - {name: newest, in: query, schema: {type: boolean}}
+        - {name: profile, in: query, schema: {type: boolean}}
         - {name: count_up_to, in: query, schema: {oneOf: [{type: integer, format: int64, minimum: 0}, {type: string, const: all}]}}
         - {name: facets, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: facet_limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000}}
@@ -1137,6 +1138,7 @@ components:
               description: Hits to pass over. It has no effect beside `after`.
             limit: {type: integer, minimum: 0, maximum: 1000, description: "Default: 20."}
             newest: {type: boolean, description: Go on from `after` in the newest snapshot.}
+            profile: {type: boolean, description: "Adds `profile` to the answer, unless the key has a scope, fields or origins."}
             count_up_to:
               description: "How many matches to count and facet. Default: 1,000."
               oneOf:
@@ -1252,6 +1254,13 @@ components:
             first in rank order, so its counts may be too low and values may be missing.
           additionalProperties: {$ref: "#/components/schemas/Total"}
         next: {type: string, description: The next page's `after`. Present just when this is full.}
+        profile:
+          type: object
+          description: Where the search's time went, summed over the partitions. The names may change between releases.
+          required: [micros, counts]
+          properties:
+            micros: {type: object, additionalProperties: {type: integer, format: int64}}
+            counts: {type: object, additionalProperties: {type: integer, format: int64}}
     Total:
       type: object
       required: [value, exact]

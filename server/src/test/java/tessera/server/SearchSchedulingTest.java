@@ -150,6 +150,7 @@ class SearchSchedulingTest extends ServerFixture {
     assertThat(log.toString(UTF_8).lines().filter(line -> line.contains("Slow search, answered")))
         .hasSizeBetween(1, (int) seconds + 1)
         .allMatch(line -> line.contains("{\"limit\":1000") && line.endsWith("xx..."))
+        .allMatch(line -> line.contains("profile {\"micros\":{") && line.contains("\"hits\":1000"))
         .allMatch(line -> line.length() < 2500);
   }
 

@@ -1,5 +1,10 @@
 package tessera.server;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -110,6 +115,49 @@ class SecretsTest extends ServerFixture {
       await("its limit", () -> statusOfSearch(limited) == 429);
       assertThat(statusOfSearch(other)).isEqualTo(200);
       await("its next turn", () -> statusOfSearch(limited) == 200);
+    }
+  }
+
+  @Test
+  void keysWithOtherScopesOrFieldsShareNoAnswerAndGetNoProfile() throws IOException {
+    stock(5, 0);
+    List<KeyLimits> limits =
+        List.of(
+            new KeyLimits((ObjectNode) json("{\"brand\":\"Acme\"}"), null, null, null),
+            new KeyLimits((ObjectNode) json("{\"brand\":\"Bolt\"}"), null, null, null),
+            new KeyLimits(null, List.of("popularity"), null, null),
+            KeyLimits.NONE);
+    List<NodeClient> clients = new ArrayList<>();
+    var mayGoOn = new CompletableFuture<Void>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (KeyLimits own : limits) {
+        ApiKey key = ApiKey.generate("key" + clients.size(), Access.SEARCH).limitedTo(own);
+        SecretsFile.change(file, before -> before.with(key));
+        clients.add(clientWith(key.secret()));
+        await("the new key", () -> statusOfSearch(clients.getLast()) == 200);
+        assertThat(ok(clients.getLast().search("{\"profile\":true}")).has("profile"))
+            .isEqualTo(own.equals(KeyLimits.NONE));
+      }
+      service.onIndexUse =
+          () -> {
+            if (Thread.currentThread().getName().startsWith("heavy")) {
+              mayGoOn.join();
+            }
+          };
+      awaitNoPins();
+      var hits =
+          clients.stream()
+              .map(each -> supplyAsync(() -> ok(each.search("{\"limit\":999}")), threads))
+              .toList();
+      try {
+        await("all to be pinned", () -> service.pins.size() == limits.size());
+      } finally {
+        mayGoOn.complete(null);
+      }
+      assertThat(hits.stream().map(answer -> answer.join().at("/hits/0").size()))
+          .containsExactly(5, 0, 2, 5);
+    } finally {
+      clients.forEach(NodeClient::close);
     }
   }
 

@@ -1,5 +1,6 @@
 package tessera.index.search;
 
+import tessera.index.SearchProfile;
 import tessera.index.SearchContext;
 
 /**
@@ -7,9 +8,14 @@ import tessera.index.SearchContext;
  * context for the class that it has met, and would throw them all away at the first export or
  * warming. {@code jvm.options} keeps this from being inlined. See journal/the-first-warming.md.
  */
-record UniformContext(SearchContext ofCaller) implements SearchContext {
+record UniformContext(SearchContext ofCaller, SearchProfile profile) implements SearchContext {
+  UniformContext(SearchContext ofCaller) {
+    this(ofCaller, ofCaller.profile());
+  }
+
   @Override
   public void check() {
+    profile.add(SearchProfile.Count.BATCHES, 1);
     ofCaller.check();
   }
 }

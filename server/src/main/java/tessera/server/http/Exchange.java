@@ -76,6 +76,11 @@ public final class Exchange implements Requester {
     return !connection.isMetered();
   }
 
+  /** When its head was read. */
+  public long startNanos() {
+    return startNanos;
+  }
+
   public RequestTarget target() {
     return target;
   }

@@ -44,6 +44,10 @@ public final class Response {
     return new Response(head.with(name, value), code, bytes, length);
   }
 
+  public int length() {
+    return length;
+  }
+
   public byte[] copyOfBody() {
     return Arrays.copyOf(bytes, length);
   }

@@ -12,7 +12,7 @@ import tessera.store.id.Token;
 /** JSON in the making, in a buffer that is reused. The index writes listings straight into it. */
 final class AnswerBuffer {
   /** A buffer that one large answer grew past this is not kept for the next. */
-  private static final int KEPT_BYTES = 1 << 20;
+  static final int KEPT_BYTES = 1 << 20;
 
   private static final byte[] NO_HITS = "\"hits\":[]".getBytes(ISO_8859_1);
   private static final String NO_MATCHES = ",\"total\":{\"value\":0,\"exact\":true}";

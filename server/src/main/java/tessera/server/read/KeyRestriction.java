@@ -77,7 +77,7 @@ final class KeyRestriction {
     } else if (scope != null) {
       members.set("scope", scope);
     }
-    return new Search(search.cursor(), search.newest(), members);
+    return new Search(search.cursor(), search.newest(), /* isProfiled= */ false, members);
   }
 
   private void checkMembers(JsonNode object) {

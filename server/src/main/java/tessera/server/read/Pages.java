@@ -1,5 +1,6 @@
 package tessera.server.read;
 
+import tessera.index.SearchProfile;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
@@ -41,9 +42,13 @@ final class Pages implements ReadWork, GatheredWork {
     Part gather(JsonNode members, PinnedRead read);
   }
 
-  private record Hits(SearchRequest request, Cursors cursors, @Nullable SearchAfter after)
+  /**
+   * @param parseNanos null unless the answer is to have a profile
+   */
+  private record Hits(SearchRequest request, Cursors cursors, @Nullable SearchAfter after, @Nullable Long parseNanos)
       implements Page {
     static Hits of(Search search, IndexView view, PinnedRead read) {
+      long startNanos = search.isProfiled() ? System.nanoTime() : 0;
       SearchRequest request = SearchRequest.parse(search.members(), view.schema());
       RecentSearches.of(view).note(request, search.members());
       if (search.members().has("q")) {
@@ -56,7 +61,7 @@ final class Pages implements ReadWork, GatheredWork {
           cursor == null
               ? null
               : request.placeWithSynonyms(cursors.placeOf(cursor), view.synonyms());
-      return new Hits(request, cursors, after);
+      return new Hits(request, cursors, after, search.isProfiled() ? System.nanoTime() - startNanos : null);
     }
 
     @Override
@@ -68,19 +73,34 @@ final class Pages implements ReadWork, GatheredWork {
     public void write(PinnedRead read, Workspace workspace, SearchContext context) {
       AnswerBuffer answer = workspace.answer();
 
+      SearchProfile profile = newProfile();
+      SearchContext own = profile.isOn() ? context.with(profile) : context;
       Optional<SearchAfter> next =
-          workspace.searcher().search(read.index(), request, after, context, answer.json());
-      next.ifPresent(last -> appendNext(last, answer));
+          workspace.searcher().search(read.index(), request, after, own, answer.json());
+      appendRest(next, profile, answer);
+      context.profile().include(profile);
     }
 
     @Override
     public Part gather(JsonNode members, PinnedRead read) {
 
+      SearchProfile profile = newProfile();
       var gather =
-          Gather.search(members, read.index().schema(), request, after, read.partitionCount());
-      return new Part(
-          gather,
-          answer -> gather.write(answer.json()).ifPresent(last -> appendNext(last, answer)));
+          Gather.search(members, read.index().schema(), request, after, read.partitionCount())
+              .profiledIn(profile);
+      return new Part(gather, answer -> appendRest(gather.write(answer.json()), profile, answer));
+    }
+
+    private SearchProfile newProfile() {
+      return parseNanos == null ? SearchProfile.OFF : SearchProfile.after(parseNanos);
+    }
+
+    private void appendRest(
+        Optional<SearchAfter> next, SearchProfile profile, AnswerBuffer answer) {
+      next.ifPresent(last -> appendNext(last, answer));
+      if (profile.isOn()) {
+        answer.append(",\"profile\":" + profile);
+      }
     }
 
     private void appendNext(SearchAfter last, AnswerBuffer answer) {

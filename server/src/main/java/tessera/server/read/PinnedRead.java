@@ -72,6 +72,8 @@ final class PinnedRead {
   private final AtomicReference<Speaker> speaker = new AtomicReference<>(Speaker.UNDECIDED);
   private volatile BooleanSupplier leaveQueue = () -> false;
   private volatile @Nullable Runnable endWatch;
+  private final AtomicReference<@Nullable Consumer<@Nullable Response>> onEnd =
+      new AtomicReference<>();
   private volatile boolean isReleased;
 
   private PinnedRead(Plan plan, Snapshot snapshot, int restarts) {
@@ -257,8 +259,21 @@ final class PinnedRead {
     if (!takeWord()) {
       throw new ReadAborted();
     }
+    tellOf(response);
     release();
     requester().respond(response);
+  }
+
+  /** Has a listener given the answer, which is valid only during that call, or else null. */
+  void tellOfEnd(Consumer<@Nullable Response> listener) {
+    onEnd.set(listener);
+  }
+
+  private void tellOf(@Nullable Response answer) {
+    Consumer<@Nullable Response> listener = onEnd.getAndSet(null);
+    if (listener != null) {
+      listener.accept(answer);
+    }
   }
 
   /** Ends the read with a failure, and gives what the client is to be told. */
@@ -322,6 +337,7 @@ final class PinnedRead {
   void release() {
     isReleased = true;
     snapshot.close();
+    tellOf(null);
     Runnable end = endWatch;
     if (end != null) {
       end.run();

@@ -12,11 +12,18 @@ import tessera.index.memory.HeapBudget;
  * @param threads for each level of {@link LongSearchPool}
  * @param queuedSearches that may wait at each level
  * @param exports that may run at once
+ * @param sharesWork whether {@link IdenticalSearches} are computed once
  */
 public record ReadLimits(
-    Duration loopSlice, Duration deadline, int threads, int queuedSearches, int exports) {
+    Duration loopSlice, Duration deadline, int threads, int queuedSearches, int exports, boolean sharesWork) {
   public static final ReadLimits DEFAULT =
-      new ReadLimits(Duration.ofMillis(2), Duration.ofSeconds(10), threadsThatFit(), 256, 64);
+      new ReadLimits(Duration.ofMillis(2), Duration.ofSeconds(10), threadsThatFit(), 256, 64, true);
+
+  /** Every search takes a place of its own, so that a test can fill the pools with one. */
+  public ReadLimits(
+      Duration loopSlice, Duration deadline, int threads, int queuedSearches, int exports) {
+    this(loopSlice, deadline, threads, queuedSearches, exports, false);
+  }
 
   /** As many as may run, and as fit in the heap. */
   private static int threadsThatFit() {

@@ -5,9 +5,9 @@ import tessera.server.http.Arguments;
 import tools.jackson.databind.JsonNode;
 
 /** One search as it was sent. Its other members mean nothing until a snapshot gives the schema. */
-record Search(@Nullable Cursor cursor, boolean newest, JsonNode members) {
+record Search(@Nullable Cursor cursor, boolean newest, boolean isProfiled, JsonNode members) {
   static Search take(Arguments arguments) {
     return new Search(
-        ConsistencyParser.takeCursor(arguments), arguments.takeFlag("newest"), arguments.rest());
+        ConsistencyParser.takeCursor(arguments), arguments.takeFlag("newest"), arguments.takeFlag("profile"), arguments.rest());
   }
 }

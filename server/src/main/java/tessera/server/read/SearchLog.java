@@ -18,6 +18,7 @@ public final class SearchLog {
       Pattern.compile("[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}");
 
   private final LongAdder unmatched = new LongAdder();
+  private final LongAdder shared = new LongAdder();
   private final SlowLog lines = new SlowLog();
   private volatile long thresholdNanos = USUAL_THRESHOLD.toNanos();
 
@@ -28,6 +29,16 @@ public final class SearchLog {
   /** How many searches have matched nothing. */
   public long unmatched() {
     return unmatched.sum();
+  }
+
+  /** How many requests were given the answer of an identical one. */
+  public long shared() {
+    return shared.sum();
+  }
+
+  void recordShared(int unmatchedCount) {
+    shared.increment();
+    unmatched.add(unmatchedCount);
   }
 
   void record(Exchange exchange, Pages pages, String code, long elapsedNanos) {

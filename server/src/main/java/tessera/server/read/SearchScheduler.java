@@ -1,5 +1,6 @@
 package tessera.server.read;
 
+import tessera.index.SearchProfile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.LongPredicate;
@@ -157,10 +158,15 @@ final class SearchScheduler implements AutoCloseable {
   /** Answers the read, or returns false once it may not go on at the time given to the test. */
   private boolean answerWhile(
       PinnedRead read, ReadWork work, boolean leavesGaps, LongPredicate mayGoOn) {
+    return answerWhile(read, work, leavesGaps, SearchProfile.OFF, mayGoOn);
+  }
+
+  private boolean answerWhile(
+      PinnedRead read, ReadWork work, boolean leavesGaps, SearchProfile profile, LongPredicate mayGoOn) {
     try (Workspace workspace = Workspace.ofThisThread();
         SearchMemory.Account account = memory.open()) {
       DeferredHits deferred = leavesGaps ? workspace.leaveDeferred() : new DeferredHits();
-      var context = new Attempt(read, workspace.answer(), account, mayGoOn);
+      var context = new Attempt(read, workspace.answer(), account, profile, mayGoOn);
       disk.send(read, work.answer(read, workspace, account, context), deferred);
       return true;
     } catch (OutOfTime e) {
@@ -183,16 +189,23 @@ final class SearchScheduler implements AutoCloseable {
     private final PinnedRead read;
     private final AnswerBuffer answer;
     private final SearchMemory.Account account;
+    private final SearchProfile profile;
     private final LongPredicate mayGoOn;
     private final AllocationMeter meter = AllocationMeter.started();
     private long meteredNanos = System.nanoTime();
 
     Attempt(
-        PinnedRead read, AnswerBuffer answer, SearchMemory.Account account, LongPredicate mayGoOn) {
+        PinnedRead read, AnswerBuffer answer, SearchMemory.Account account, SearchProfile profile, LongPredicate mayGoOn) {
       this.answer = answer;
       this.read = read;
       this.account = account;
+      this.profile = profile;
       this.mayGoOn = mayGoOn;
+    }
+
+    @Override
+    public SearchProfile profile() {
+      return profile;
     }
 
     @Override
@@ -242,11 +255,12 @@ final class SearchScheduler implements AutoCloseable {
       var turns =
           HeavyWorkTurns.ofSearch(
               share, read::check, System.nanoTime(), graceNanos, slot.level() == 0);
+      SearchProfile profile = SearchProfile.started();
       boolean answered = false;
       boolean requeued = false;
       try (turns) {
         answered =
-            answerWhile(read, work, /* leavesGaps= */ true, now -> mayGoOn(slot, turns, now));
+            answerWhile(read, work, /* leavesGaps= */ true, profile, now -> mayGoOn(slot, turns, now));
         if (!answered) {
           new LongSearch(threads, read, work, startNanos, 0).submit(slot.level() + 1);
           requeued = true;
@@ -254,7 +268,7 @@ final class SearchScheduler implements AutoCloseable {
       } finally {
         if (!requeued) {
           long now = System.nanoTime();
-          slowLog.record(work, read.token(), turns.workedNanos(now), now - startNanos, answered);
+          slowLog.record(work, read.token(), turns.workedNanos(now), now - startNanos, answered, profile);
         }
       }
     }

@@ -1,5 +1,6 @@
 package tessera.server.read;
 
+import tessera.index.SearchProfile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -19,7 +20,7 @@ final class SlowLog {
   private int unlogged;
 
   /** A search that only waited is not the cause of its slowness, and is left out. */
-  void record(ReadWork work, Token snapshot, long workedNanos, long totalNanos, boolean answered) {
+  void record(ReadWork work, Token snapshot, long workedNanos, long totalNanos, boolean answered, SearchProfile profile) {
     if (workedNanos < SLOW_NANOS) {
       return;
     }
@@ -27,11 +28,12 @@ final class SlowLog {
     if (passedOver >= 0) {
 
       LOG.warn(
-          "Slow search, {} after running for {} ms of {} ms in snapshot {} ({} others not logged): {}",
+          "Slow search, {} after running for {} ms of {} ms in snapshot {}, profile {} ({} others not logged): {}",
           answered ? "answered" : "stopped",
           NANOSECONDS.toMillis(workedNanos),
           NANOSECONDS.toMillis(totalNanos),
           snapshot.seq(),
+          profile.toString(),
           passedOver,
           excerptOf(work));
     }

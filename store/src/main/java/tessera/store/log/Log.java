@@ -139,7 +139,7 @@ public final class Log {
     cache.put(record.id().position(), record);
     cachedBytes += record.heapBytes();
     long mostBytes =
-        recordsSinceMiss++ < 4 * MAX_CACHED_RECORDS ? MAX_CACHED_BYTES : LEAST_CACHED_BYTES;
+        recordsSinceMiss++ < MAX_CACHED_RECORDS ? MAX_CACHED_BYTES : LEAST_CACHED_BYTES;
     while (cache.size() > MAX_CACHED_RECORDS || (cachedBytes > mostBytes && cache.size() > 1)) {
       cachedBytes -= cache.pollFirstEntry().getValue().heapBytes();
     }

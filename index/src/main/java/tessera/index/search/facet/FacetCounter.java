@@ -1,5 +1,6 @@
 package tessera.index.search.facet;
 
+import tessera.index.SearchProfile;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -36,12 +37,16 @@ public final class FacetCounter {
   }
 
   FacetCounts count(List<Facet> facets, ValueLimit limit, FacetScope scope) {
+    boolean hasDerived = false;
     for (int i = 0; i < facets.size(); i++) {
-      if (facets.get(i).isDerived()) {
-        return countWithDerived(facets, limit, scope);
-      }
+      hasDerived |= facets.get(i).isDerived();
     }
-    return sum(facets, limit, scope);
+    SearchProfile profile = scope.context().profile();
+    SearchProfile.Stage before = profile.enter(SearchProfile.Stage.FACETS);
+    FacetCounts counts = hasDerived ? countWithDerived(facets, limit, scope) : sum(facets, limit, scope);
+    profile.add(SearchProfile.Count.FACETED, facets.isEmpty() ? 0 : counts.matchCount());
+    profile.enter(before);
+    return counts;
   }
 
   private FacetCounts countWithDerived(List<Facet> facets, ValueLimit limit, FacetScope scope) {

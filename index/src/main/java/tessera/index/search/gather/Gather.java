@@ -1,5 +1,6 @@
 package tessera.index.search.gather;
 
+import tessera.index.SearchProfile;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -48,6 +49,11 @@ public interface Gather<T> {
 
   /** Appends and returns what {@code Searcher} does for the same read of one index. */
   T write(BytesRefBuilder json);
+
+  /** The same read, whose work in every partition is added to a profile. */
+  default Gather<T> profiledIn(SearchProfile profile) {
+    return profile.isOn() ? new ProfiledGather<>(this, profile) : this;
+  }
 
   /**
    * As {@code Searcher.search}.

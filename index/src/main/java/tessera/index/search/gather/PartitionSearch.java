@@ -1,5 +1,6 @@
 package tessera.index.search.gather;
 
+import tessera.index.SearchProfile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +43,7 @@ final class PartitionSearch {
 
   private final @Nullable CountPiece piece;
   private final PartitionCounts counts;
+  private final SearchProfile profile;
 
   PartitionSearch(
       IndexView view,
@@ -50,6 +52,7 @@ final class PartitionSearch {
       SearchBuffers buffers,
       SearchContext context) {
     this.view = view;
+    profile = context.profile();
     JsonNode members = Json.read(in.array());
     request = SearchRequest.parse(members, view.schema(), isId);
     RecentSearches.of(view).note(request, members);
@@ -74,6 +77,7 @@ final class PartitionSearch {
     if (piece != null) {
       counts.write(piece, out);
     }
+    profile.enter(SearchProfile.Stage.ORDER);
     findFetched();
     if (ask.hits().count() > 0) {
       writeHits(ask.hits(), out);

@@ -30,7 +30,9 @@ public final class Responder {
     LISTINGS,
     SEARCH,
     DECISIONS,
-    SEARCH_FOR_ID;
+    SEARCH_FOR_ID,
+    /** Another ask follows, whose reply is to end with a profile. */
+    PROFILED;
 
     private static final List<Kind> ALL = List.of(values());
 
@@ -53,12 +55,22 @@ public final class Responder {
       BytesRefBuilder reply) {
     MessageReader in = new MessageReader(ask);
     MessageWriter out = new MessageWriter(reply);
-    switch (Kind.read(in)) {
+    Kind first = Kind.read(in);
+    switch (first == Kind.PROFILED ? Kind.read(in) : first) {
       case LISTINGS -> ListingGather.reply(view, buffers.hitWriter, in, out);
       case SEARCH -> new PartitionSearch(view, in, false, buffers, context).reply(out);
       case SEARCH_FOR_ID -> new PartitionSearch(view, in, true, buffers, context).reply(out);
       case DECISIONS -> DecisionGather.reply(view, buffers.batch, in, context, out);
+      case PROFILED -> MalformedMessageException.unless(false, "asks for two profiles");
     }
+    if (first == Kind.PROFILED) {
+      reply.append(new BytesRef(context.profile().encode()));
+    }
+  }
+
+  /** Whether it comes from a {@linkplain Gather#profiledIn profiled} gather. */
+  public static boolean asksForProfile(byte[] ask) {
+    return Kind.read(new MessageReader(ask)) == Kind.PROFILED;
   }
 
   /** Whether it comes from {@link Gather#decisions}. */
@@ -69,7 +81,8 @@ public final class Responder {
   /** The request that an ask is part of, for a log. */
   public static String describe(byte[] ask) {
     MessageReader in = new MessageReader(ask);
-    return Kind.read(in) == Kind.LISTINGS ? "a get" : in.text();
+    Kind kind = Kind.read(in);
+    return (kind == Kind.PROFILED ? Kind.read(in) : kind) == Kind.LISTINGS ? "a get" : in.text();
   }
 
   /** A request as its asks carry it. Each partition parses it again. */

@@ -1,5 +1,7 @@
 package tessera.index.search.result;
 
+import tessera.index.SearchProfile.Count;
+import tessera.index.SearchProfile.Stage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,9 +61,12 @@ public final class IndexSearch implements Fetcher<Hit> {
     this.request = request;
     this.buffers = buffers;
     this.context = context;
+    context.profile().enter(Stage.PLAN);
+    context.profile().add(Count.SEGMENTS, view.segments().size());
     matches = MatchTiers.of(view, request.query, ofCursor, census, buffers.batch, context);
     ranked = new RankOrder(view, buffers.batch);
     facets = new FacetCollector(view, ranked, buffers.facets, context);
+    context.profile().enter(Stage.MATCH);
   }
 
   /** For an index that is the whole catalogue. */
@@ -73,7 +78,9 @@ public final class IndexSearch implements Fetcher<Hit> {
     }
     // What a cursor keeps of the synonyms follows the decisions, and not how much was read.
     matches.decide();
+    context.profile().enter(Stage.ORDER);
     Page<Hit> page = new Pager<>(request, after, hits(true), buffers.budget).page();
+    context.profile().enter(Stage.WRITE);
     return new SearchResult<>(page, counts, matches.fellBack(), reasons(), matches::usedSynonyms);
   }
 
@@ -102,9 +109,13 @@ public final class IndexSearch implements Fetcher<Hit> {
 
   /** See {@link Explainer#reasons}. */
   public List<@Nullable BytesRef> reasons() {
-    return request.explain.isEmpty()
-        ? Collections.<@Nullable BytesRef>emptyList()
-        : new Explainer(view, matches, buffers.batch, context).reasons(request.explain.get());
+    if (request.explain.isEmpty()) {
+      return Collections.<@Nullable BytesRef>emptyList();
+    }
+    Stage before = context.profile().enter(Stage.HIGHLIGHT);
+    var reasons = new Explainer(view, matches, buffers.batch, context).reasons(request.explain.get());
+    context.profile().enter(before);
+    return reasons;
   }
 
   @Override
@@ -119,17 +130,24 @@ public final class IndexSearch implements Fetcher<Hit> {
 
   @Override
   public void highlight(List<Hit> hits, Predicate<Highlight> taker) {
+    context.profile().enter(Stage.HIGHLIGHT);
     new Highlighter(view.schema().analysis(), matches.queryTerms(), context)
         .highlight(hits, request.highlight.orElseThrow(), taker);
+    context.profile().enter(Stage.WRITE);
   }
 
   @Override
   public List<Hint> hints(List<Hit> hits) {
-    return new HintReader(view, request.query, matches.queryTerms(), buffers.batch, context)
+    context.profile().enter(Stage.HIGHLIGHT);
+    List<Hint> hints = new HintReader(view, request.query, matches.queryTerms(), buffers.batch, context)
         .read(hits);
+    context.profile().enter(Stage.WRITE);
+    return hints;
   }
 
   private HitWriter writerOf(List<Hit> hits) {
+    context.profile().enter(Stage.WRITE);
+    context.profile().add(Count.HITS, hits.size());
     for (Hit hit : hits) {
       buffers.hitWriter.add(hit.live(), hit.doc());
     }
