@@ -1,6 +1,5 @@
 package tessera.server;
 
-import tessera.server.read.SearchLog;
 import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -31,6 +30,7 @@ import tessera.cluster.api.IoTotals;
 import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Role;
 import tessera.server.http.Response;
+import tessera.server.read.SearchLog;
 import tessera.store.StoreStats;
 import tessera.store.id.GroupId;
 import tessera.store.read.StorageReport;
@@ -67,9 +67,7 @@ final class Metrics {
   private final SearchLog searches;
 
   Metrics(
-      Supplier<IoTotals> io,
-      Supplier<Optional<Instant>> certificateExpiry,
-      SearchLog searches) {
+      Supplier<IoTotals> io, Supplier<Optional<Instant>> certificateExpiry, SearchLog searches) {
     this.searches = searches;
     this.certificateExpiry = certificateExpiry;
     this.io = io;
@@ -140,10 +138,7 @@ final class Metrics {
             "Segments that are not held whole in memory",
             storage.segments().stream().filter(segment -> !segment.loaded()).count()),
         counter("second_asks", "Asks sent again because a partition's node was slow", secondAsks),
-        counter(
-            "unmatched_searches",
-            "Searches that matched no listing",
-            searches.unmatched()),
+        counter("unmatched_searches", "Searches that matched no listing", searches.unmatched()),
         counter("shared_searches", "Searches given an identical one's answer", searches.shared()),
         counter("merges", "Merges installed since the process started", store.merges()),
         counter("written_bytes", "Bytes written to the node's files", moved.writtenBytes()),

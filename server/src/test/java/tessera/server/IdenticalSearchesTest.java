@@ -116,7 +116,7 @@ class IdenticalSearchesTest extends ServerFixture {
   }
 
   @Test
-  void thoseThatFollowOneAnotherAreEachComputed() {
+  void thoseThatFollowOneAnotherAreEachComputed() throws IOException {
     mayGoOn.complete(null);
     assertThat(ok(client.search(SEARCH))).isEqualTo(ok(client.search(SEARCH)));
     assertThat(sharedCount()).isZero();
@@ -142,17 +142,13 @@ class IdenticalSearchesTest extends ServerFixture {
     mayGoOn.complete(null);
   }
 
-  private int sharedCount() {
-    try {
-      return call("GET /metrics", "")
-          .text()
-          .lines()
-          .filter(line -> line.startsWith("tessera_shared_searches_total "))
-          .mapToInt(line -> (int) Double.parseDouble(line.substring(line.indexOf(' '))))
-          .findFirst()
-          .orElseThrow();
-    } catch (IOException e) {
-      throw new AssertionError(e);
-    }
+  private int sharedCount() throws IOException {
+    return call("GET /metrics", "")
+        .text()
+        .lines()
+        .filter(line -> line.startsWith("tessera_shared_searches_total "))
+        .mapToInt(line -> (int) Double.parseDouble(line.substring(line.indexOf(' '))))
+        .findFirst()
+        .orElseThrow();
   }
 }

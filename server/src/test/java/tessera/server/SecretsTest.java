@@ -1,10 +1,5 @@
 package tessera.server;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.concurrent.Executors;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,9 +15,12 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +38,7 @@ import tessera.cluster.secrets.KeyLimits;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
 import tessera.cluster.secrets.SecretsFormat;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A server with TLS and API keys. */
 class SecretsTest extends ServerFixture {
@@ -119,7 +118,7 @@ class SecretsTest extends ServerFixture {
   }
 
   @Test
-  void keysWithOtherScopesOrFieldsShareNoAnswerAndGetNoProfile() throws IOException {
+  void keysWithOtherScopesOrFieldsShareNoAnswerAndGetNoProfile() throws Exception {
     stock(5, 0);
     List<KeyLimits> limits =
         List.of(
@@ -147,15 +146,18 @@ class SecretsTest extends ServerFixture {
       awaitNoPins();
       var hits =
           clients.stream()
-              .map(each -> supplyAsync(() -> ok(each.search("{\"limit\":999}")), threads))
+              .map(each -> threads.submit(() -> ok(each.search("{\"limit\":999}"))))
               .toList();
       try {
         await("all to be pinned", () -> service.pins.size() == limits.size());
       } finally {
         mayGoOn.complete(null);
       }
-      assertThat(hits.stream().map(answer -> answer.join().at("/hits/0").size()))
-          .containsExactly(5, 0, 2, 5);
+      List<Integer> memberCounts = new ArrayList<>();
+      for (var answer : hits) {
+        memberCounts.add(answer.get().at("/hits/0").size());
+      }
+      assertThat(memberCounts).containsExactly(5, 0, 2, 5);
     } finally {
       clients.forEach(NodeClient::close);
     }

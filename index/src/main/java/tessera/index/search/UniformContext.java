@@ -1,7 +1,7 @@
 package tessera.index.search;
 
-import tessera.index.SearchProfile;
 import tessera.index.SearchContext;
+import tessera.index.SearchProfile;
 
 /**
  * The one class of context that searches see. The compiler specialises every method that checks a

@@ -1,6 +1,5 @@
 package tessera.server.read;
 
-import tessera.index.SearchProfile;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
+import tessera.index.SearchProfile;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.request.GetsRequest;
@@ -45,7 +45,11 @@ final class Pages implements ReadWork, GatheredWork {
   /**
    * @param parseNanos null unless the answer is to have a profile
    */
-  private record Hits(SearchRequest request, Cursors cursors, @Nullable SearchAfter after, @Nullable Long parseNanos)
+  private record Hits(
+      SearchRequest request,
+      Cursors cursors,
+      @Nullable SearchAfter after,
+      @Nullable Long parseNanos)
       implements Page {
     static Hits of(Search search, IndexView view, PinnedRead read) {
       long startNanos = search.isProfiled() ? System.nanoTime() : 0;
@@ -61,7 +65,8 @@ final class Pages implements ReadWork, GatheredWork {
           cursor == null
               ? null
               : request.placeWithSynonyms(cursors.placeOf(cursor), view.synonyms());
-      return new Hits(request, cursors, after, search.isProfiled() ? System.nanoTime() - startNanos : null);
+      return new Hits(
+          request, cursors, after, search.isProfiled() ? System.nanoTime() - startNanos : null);
     }
 
     @Override

@@ -15,7 +15,12 @@ import tessera.index.memory.HeapBudget;
  * @param sharesWork whether {@link IdenticalSearches} are computed once
  */
 public record ReadLimits(
-    Duration loopSlice, Duration deadline, int threads, int queuedSearches, int exports, boolean sharesWork) {
+    Duration loopSlice,
+    Duration deadline,
+    int threads,
+    int queuedSearches,
+    int exports,
+    boolean sharesWork) {
   public static final ReadLimits DEFAULT =
       new ReadLimits(Duration.ofMillis(2), Duration.ofSeconds(10), threadsThatFit(), 256, 64, true);
 

@@ -8,6 +8,9 @@ import tools.jackson.databind.JsonNode;
 record Search(@Nullable Cursor cursor, boolean newest, boolean isProfiled, JsonNode members) {
   static Search take(Arguments arguments) {
     return new Search(
-        ConsistencyParser.takeCursor(arguments), arguments.takeFlag("newest"), arguments.takeFlag("profile"), arguments.rest());
+        ConsistencyParser.takeCursor(arguments),
+        arguments.takeFlag("newest"),
+        arguments.takeFlag("profile"),
+        arguments.rest());
   }
 }

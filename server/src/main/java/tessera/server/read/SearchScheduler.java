@@ -1,6 +1,5 @@
 package tessera.server.read;
 
-import tessera.index.SearchProfile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.LongPredicate;
@@ -8,6 +7,7 @@ import java.util.function.Supplier;
 import tessera.cluster.api.Load;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
+import tessera.index.SearchProfile;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.answer.DeferredHits;
 import tessera.index.segment.ColdListing;
@@ -162,7 +162,11 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private boolean answerWhile(
-      PinnedRead read, ReadWork work, boolean leavesGaps, SearchProfile profile, LongPredicate mayGoOn) {
+      PinnedRead read,
+      ReadWork work,
+      boolean leavesGaps,
+      SearchProfile profile,
+      LongPredicate mayGoOn) {
     try (Workspace workspace = Workspace.ofThisThread();
         SearchMemory.Account account = memory.open()) {
       DeferredHits deferred = leavesGaps ? workspace.leaveDeferred() : new DeferredHits();
@@ -195,7 +199,11 @@ final class SearchScheduler implements AutoCloseable {
     private long meteredNanos = System.nanoTime();
 
     Attempt(
-        PinnedRead read, AnswerBuffer answer, SearchMemory.Account account, SearchProfile profile, LongPredicate mayGoOn) {
+        PinnedRead read,
+        AnswerBuffer answer,
+        SearchMemory.Account account,
+        SearchProfile profile,
+        LongPredicate mayGoOn) {
       this.answer = answer;
       this.read = read;
       this.account = account;
@@ -260,7 +268,8 @@ final class SearchScheduler implements AutoCloseable {
       boolean requeued = false;
       try (turns) {
         answered =
-            answerWhile(read, work, /* leavesGaps= */ true, profile, now -> mayGoOn(slot, turns, now));
+            answerWhile(
+                read, work, /* leavesGaps= */ true, profile, now -> mayGoOn(slot, turns, now));
         if (!answered) {
           new LongSearch(threads, read, work, startNanos, 0).submit(slot.level() + 1);
           requeued = true;
@@ -268,7 +277,8 @@ final class SearchScheduler implements AutoCloseable {
       } finally {
         if (!requeued) {
           long now = System.nanoTime();
-          slowLog.record(work, read.token(), turns.workedNanos(now), now - startNanos, answered, profile);
+          slowLog.record(
+              work, read.token(), turns.workedNanos(now), now - startNanos, answered, profile);
         }
       }
     }

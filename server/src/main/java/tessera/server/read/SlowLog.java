@@ -1,12 +1,12 @@
 package tessera.server.read;
 
-import tessera.index.SearchProfile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.index.SearchProfile;
 import tessera.store.id.Token;
 
 /** Logs the searches that ran for long, but never so many that they flood the log. Thread-safe. */
@@ -20,7 +20,13 @@ final class SlowLog {
   private int unlogged;
 
   /** A search that only waited is not the cause of its slowness, and is left out. */
-  void record(ReadWork work, Token snapshot, long workedNanos, long totalNanos, boolean answered, SearchProfile profile) {
+  void record(
+      ReadWork work,
+      Token snapshot,
+      long workedNanos,
+      long totalNanos,
+      boolean answered,
+      SearchProfile profile) {
     if (workedNanos < SLOW_NANOS) {
       return;
     }

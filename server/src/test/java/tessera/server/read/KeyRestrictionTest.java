@@ -88,7 +88,8 @@ class KeyRestrictionTest {
   void noClientCanSendTwoScopes() {
     JsonNode two = json("{'scope':[{'stock':1},{'price':1}]}");
     assertThatThrownBy(
-            () -> KeyRestriction.apply(null, new Search(null, false, false, two), Schema.listings()))
+            () ->
+                KeyRestriction.apply(null, new Search(null, false, false, two), Schema.listings()))
         .hasMessageContaining("scope: must be an object");
     assertThatThrownBy(() -> ExportRequest.parse(two, Schema.listings()))
         .hasMessageContaining("scope: must be an object");
@@ -108,7 +109,8 @@ class KeyRestrictionTest {
   private static JsonNode restricted(String search, String... fields) {
     var limits = new KeyLimits(json("{'stock':1}").asObject(), List.of(fields), null, null);
     ApiKey key = ApiKey.generate("web", Access.SEARCH).limitedTo(limits);
-    return KeyRestriction.apply(key, new Search(null, false, false, json(search)), Schema.listings())
+    return KeyRestriction.apply(
+            key, new Search(null, false, false, json(search)), Schema.listings())
         .members();
   }
 

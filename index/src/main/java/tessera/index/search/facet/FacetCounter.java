@@ -1,9 +1,9 @@
 package tessera.index.search.facet;
 
-import tessera.index.SearchProfile;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.IntsRefBuilder;
+import tessera.index.SearchProfile;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
@@ -43,7 +43,8 @@ public final class FacetCounter {
     }
     SearchProfile profile = scope.context().profile();
     SearchProfile.Stage before = profile.enter(SearchProfile.Stage.FACETS);
-    FacetCounts counts = hasDerived ? countWithDerived(facets, limit, scope) : sum(facets, limit, scope);
+    FacetCounts counts =
+        hasDerived ? countWithDerived(facets, limit, scope) : sum(facets, limit, scope);
     profile.add(SearchProfile.Count.FACETED, facets.isEmpty() ? 0 : counts.matchCount());
     profile.enter(before);
     return counts;

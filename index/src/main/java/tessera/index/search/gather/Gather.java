@@ -1,12 +1,12 @@
 package tessera.index.search.gather;
 
-import tessera.index.SearchProfile;
 import java.util.List;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
+import tessera.index.SearchProfile;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.IdReading;

@@ -1,6 +1,5 @@
 package tessera.index.search.gather;
 
-import tessera.index.SearchProfile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +11,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.SearchContext;
+import tessera.index.SearchProfile;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Window;
 import tessera.index.search.facet.FacetGroup;

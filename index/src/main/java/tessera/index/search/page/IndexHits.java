@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.SearchProfile;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Window;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -120,9 +121,18 @@ public final class IndexHits implements HitSource<Hit> {
 
   /** See {@link WindowRows#score}. */
   public Scores scores(Window window) {
-    return new Scorer(view, collectors.batch, collectors.context)
-        .score(
-            window, request.query, matches.tiers().queryTerms(), request.relevance.orElseThrow());
+    SearchProfile profile = collectors.context.profile();
+    SearchProfile.Stage before = profile.enter(SearchProfile.Stage.SCORE);
+    profile.add(SearchProfile.Count.SCORED, window.size());
+    Scores scores =
+        new Scorer(view, collectors.batch, collectors.context)
+            .score(
+                window,
+                request.query,
+                matches.tiers().queryTerms(),
+                request.relevance.orElseThrow());
+    profile.enter(before);
+    return scores;
   }
 
   @Override

@@ -1,7 +1,5 @@
 package tessera.index.search.result;
 
-import tessera.index.SearchProfile.Count;
-import tessera.index.SearchProfile.Stage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +9,8 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
+import tessera.index.SearchProfile.Count;
+import tessera.index.SearchProfile.Stage;
 import tessera.index.search.answer.HitWriter;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.collect.Hit;
@@ -113,7 +113,8 @@ public final class IndexSearch implements Fetcher<Hit> {
       return Collections.<@Nullable BytesRef>emptyList();
     }
     Stage before = context.profile().enter(Stage.HIGHLIGHT);
-    var reasons = new Explainer(view, matches, buffers.batch, context).reasons(request.explain.get());
+    var reasons =
+        new Explainer(view, matches, buffers.batch, context).reasons(request.explain.get());
     context.profile().enter(before);
     return reasons;
   }
@@ -139,8 +140,9 @@ public final class IndexSearch implements Fetcher<Hit> {
   @Override
   public List<Hint> hints(List<Hit> hits) {
     context.profile().enter(Stage.HIGHLIGHT);
-    List<Hint> hints = new HintReader(view, request.query, matches.queryTerms(), buffers.batch, context)
-        .read(hits);
+    List<Hint> hints =
+        new HintReader(view, request.query, matches.queryTerms(), buffers.batch, context)
+            .read(hits);
     context.profile().enter(Stage.WRITE);
     return hints;
   }
