@@ -18,6 +18,15 @@ final class Ascii {
     return c >= 'a' && c <= 'z';
   }
 
+  static boolean areLetters(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (!isLetter(text.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   static boolean isDigit(int c) {
     return c >= '0' && c <= '9';
   }

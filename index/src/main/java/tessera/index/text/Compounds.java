@@ -2,8 +2,10 @@ package tessera.index.text;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Names of goods that are written both as one word and as two, so often that a catalogue has both.
@@ -11,6 +13,7 @@ import java.util.Map;
  */
 public final class Compounds {
   private static final Map<String, List<String>> PARTS = new HashMap<>();
+  private static final Set<String> FIRST_PARTS = new HashSet<>();
 
   static {
     String pairs =
@@ -37,6 +40,7 @@ public final class Compounds {
     for (String pair : pairs.split("\\s+", -1)) {
       List<String> parts = List.of(pair.split("-", -1));
       PARTS.put(String.join("", parts), parts);
+      FIRST_PARTS.add(parts.getFirst());
     }
   }
 
@@ -50,11 +54,11 @@ public final class Compounds {
   /** Each compound, and each word that starts one. */
   static List<String> words() {
     List<String> words = new ArrayList<>(PARTS.keySet());
-    PARTS.values().forEach(parts -> words.add(parts.getFirst()));
+    words.addAll(FIRST_PARTS);
     return words;
   }
 
   static boolean areParts(String first, String second) {
-    return partsOf(first + second).equals(List.of(first, second));
+    return FIRST_PARTS.contains(first) && partsOf(first + second).equals(List.of(first, second));
   }
 }

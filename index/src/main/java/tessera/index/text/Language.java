@@ -33,11 +33,16 @@ public enum Language {
   RUSSIAN("ru", "и для с из на в"),
   TURKISH("tr", "ve için icin ile");
 
+  /** What every stem starts with, and no other word. */
+  public static final char STEM_SIGN = '~';
+
   private final String code;
+  private final String stemMark;
   private final String stopWords;
 
   Language(String code, String stopWords) {
     this.code = code;
+    stemMark = STEM_SIGN + code + "0";
     this.stopWords = stopWords;
   }
 
@@ -70,12 +75,12 @@ public enum Language {
   }
 
   public static boolean isStem(String word) {
-    return word.startsWith("~");
+    return !word.isEmpty() && word.charAt(0) == STEM_SIGN;
   }
 
   /** What each of its stems starts with, as a word of the index. */
   public String stemMark() {
-    return "~" + code + "0";
+    return stemMark;
   }
 
   /**

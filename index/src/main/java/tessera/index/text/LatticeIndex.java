@@ -118,10 +118,16 @@ final class LatticeIndex {
           if (!counts.test(edge.word())) {
             continue;
           }
-          String sought = "" + EDGE + place + edge.word() + (edge.isStart() ? "" : END);
-          for (int at = edges.indexOf(sought); at >= 0; at = edges.indexOf(sought, at + 1)) {
+          String word = edge.word();
+          for (int at = edges.indexOf(EDGE); at >= 0; at = edges.indexOf(EDGE, at + 1)) {
+            int end = at + 2 + word.length();
+            if (edges.charAt(at + 1) != place
+                || !edges.startsWith(word, at + 2)
+                || !(edge.isStart() || edges.charAt(end) == END)) {
+              continue;
+            }
             if (!edge.isStart()) {
-              reached[edge.to()] |= 1L << (edges.charAt(at + sought.length()) - FIRST_UNIT);
+              reached[edge.to()] |= 1L << (edges.charAt(end + 1) - FIRST_UNIT);
               last = Math.max(last, edge.to());
             } else if (query.lettersBetween(from, unit) + edge.word().length()
                 >= MIN_START_LETTERS) {

@@ -133,10 +133,7 @@ public record ParsedQuery(
         && whole.to() <= other.to()
         && !(WholeMeasures.isOne(whole.words().getFirst())
             && other.words().stream().anyMatch(word -> word.contains(numberAt(whole.from()))))
-        && !words.subList(other.from(), other.to()).stream()
-            .map(QueryWord::word)
-            .toList()
-            .equals(other.words());
+        && !QueryWord.haveForms(words.subList(other.from(), other.to()), other.words());
   }
 
   private String numberAt(int place) {

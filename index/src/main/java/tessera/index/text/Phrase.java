@@ -31,7 +31,12 @@ record Phrase(String text, String breaks) {
   boolean fits(String key) {
     int separator = key.indexOf(SEPARATOR);
     int length = separator < 0 ? key.length() : separator;
-    return breaks.chars().allMatch(at -> at == length || key.indexOf(at, length + 1) >= 0);
+    for (int i = 0; i < breaks.length(); i++) {
+      if (breaks.charAt(i) != length && key.indexOf(breaks.charAt(i), length + 1) < 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The same, with a word that must end where its text does. */
@@ -48,6 +53,10 @@ record Phrase(String text, String breaks) {
 
   private static List<Phrase> spellings(
       List<TypedWord> words, boolean unfinished, IntPredicate breaksAfter, boolean inCompounds) {
+    if (words.size() == 1 && !inCompounds) {
+      QueryWord word = words.getFirst().word();
+      return List.of(new Phrase(unfinished ? word.typed() : word.word(), ""));
+    }
     Phrase singular = join(words, false, unfinished, breaksAfter, inCompounds);
     if (words.size() == 1) {
       return List.of(singular);

@@ -108,7 +108,7 @@ final class QueryParser {
   /** An id is compared exactly, but a shopper seldom holds the shift key. */
   private List<String> ids() {
     String id = text.strip();
-    return id.length() <= 2 * MAX_ID_CHARS && ID.matcher(id).matches()
+    return id.length() <= 2 * MAX_ID_CHARS && id.indexOf(' ') < 0 && ID.matcher(id).matches()
         ? Stream.of(id, id.toUpperCase(Locale.ROOT), id.toLowerCase(Locale.ROOT))
             .distinct()
             .toList()

@@ -3,13 +3,13 @@ package tessera.index.text;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import tessera.index.text.TextPiece.Kind;
 
 /**
@@ -61,9 +61,9 @@ final class QuerySpellings {
 
   /** A join may repeat a compound, as in "t-shirt". The second release's cursors hash both. */
   List<Alternative> alternatives() {
-    return compounds.isEmpty() && alternatives.size() < 2
-        ? alternatives
-        : Stream.concat(compounds.stream(), alternatives.stream().distinct()).toList();
+    List<Alternative> all = new ArrayList<>(compounds);
+    all.addAll(alternatives.size() < 2 ? alternatives : new LinkedHashSet<>(alternatives));
+    return all;
   }
 
   List<Alternative> fallbacks() {
@@ -168,8 +168,8 @@ final class QuerySpellings {
       if (bare.isPresent()) {
         add(i, i + 1, query.formsOf(bare.get()));
       }
-      Matcher initials = PLURAL_INITIALS.matcher(piece.text());
-      if (initials.matches()) {
+      Matcher initials = piece.text().contains("&") ? PLURAL_INITIALS.matcher(piece.text()) : null;
+      if (initials != null && initials.matches()) {
         add(i, i + 1, List.of(initials.group(1)));
         add(i, i + 1, List.of(initials.group(1) + "s"));
       }
@@ -210,9 +210,7 @@ final class QuerySpellings {
   /** Takes a range of pieces. */
   private void add(int from, int to, List<String> words) {
     List<QueryWord> own = query.words().subList(query.firstWordOf(from), query.firstWordOf(to));
-    if (!own.isEmpty()
-        && !words.isEmpty()
-        && !own.stream().map(QueryWord::word).toList().equals(words)) {
+    if (!own.isEmpty() && !words.isEmpty() && !QueryWord.haveForms(own, words)) {
       alternatives.add(new Alternative(query.firstWordOf(from), query.firstWordOf(to), words));
     }
   }

@@ -1,5 +1,7 @@
 package tessera.index.text;
 
+import java.util.List;
+
 /**
  * One word of a query, in its place.
  *
@@ -16,6 +18,14 @@ public record QueryWord(String word, String typed, boolean spelt) {
   /** Takes a word that is folded but for its plural. */
   static QueryWord of(String typed) {
     return new QueryWord(Plurals.fold(typed), typed, true);
+  }
+
+  static boolean haveForms(List<QueryWord> words, List<String> forms) {
+    boolean areEqual = words.size() == forms.size();
+    for (int i = 0; areEqual && i < words.size(); i++) {
+      areEqual = words.get(i).word.equals(forms.get(i));
+    }
+    return areEqual;
   }
 
   /** How many edits may separate it from the word that was meant: 0, 1 or 2. */

@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,10 @@ final class RuleWords {
 
   /** For each, a bit for each of its letters, and above those its length. */
   private final long[] outlines;
+
+  private record Reach(int edits, boolean asStart) {}
+
+  private final WordMemo<List<String>> neighbours = new WordMemo<>(1 << 14);
 
   /** Takes each word in the singular and the plural. */
   RuleWords(Collection<String> spellings) {
@@ -25,8 +30,19 @@ final class RuleWords {
   }
 
   /** The others, folded, that are within so many edits of a word, or that have a start which is. */
-  Set<String> near(QueryWord word, int edits, boolean asStart) {
-    String typed = word.typed();
+  List<String> near(QueryWord word, int edits, boolean asStart) {
+    List<String> all =
+        neighbours.of(
+            word.typed(), new Reach(edits, asStart), typed -> near(typed, edits, asStart));
+    if (!all.contains(word.word())) {
+      return all;
+    }
+    List<String> others = new ArrayList<>(all);
+    others.remove(word.word());
+    return others;
+  }
+
+  private List<String> near(String typed, int edits, boolean asStart) {
     int letters = lettersOf(typed);
     Set<String> found = new LinkedHashSet<>();
     for (int i = 0; i < outlines.length; i++) {
@@ -40,8 +56,7 @@ final class RuleWords {
         found.add(Plurals.fold(spellings.get(i)));
       }
     }
-    found.remove(word.word());
-    return found;
+    return List.copyOf(found);
   }
 
   private static int lettersOf(String word) {

@@ -56,6 +56,8 @@ final class Stems {
   /** "Traies" would fold to "tray", but its stem is the start of "Training". */
   private static final Pattern NO_WORD = Pattern.compile("[aeiou]ies?$");
 
+  private static final WordMemo<List<String>> OF_PIECES = new WordMemo<>(1 << 14);
+
   private Stems() {}
 
   /** Those under which a listing's text is found. */
@@ -110,11 +112,21 @@ final class Stems {
 
   /** Those of one piece of a query. */
   static void of(TextPiece piece, Language language, Consumer<String> stems) {
-    if (hasStems(piece)) {
-      Set<String> spellings = new LinkedHashSet<>();
-      addSpellings(piece.text(), language, spellings);
-      language.stem(String.join(" ", spellings), (_, stem) -> stems.accept(stem));
-    }
+    of(piece, language).forEach(stems);
+  }
+
+  private static List<String> of(TextPiece piece, Language language) {
+    return hasStems(piece)
+        ? OF_PIECES.of(piece.text(), language, word -> stem(word, language))
+        : List.of();
+  }
+
+  private static List<String> stem(String word, Language language) {
+    Set<String> spellings = new LinkedHashSet<>();
+    addSpellings(word, language, spellings);
+    List<String> stems = new ArrayList<>(1);
+    language.stem(String.join(" ", spellings), (_, stem) -> stems.add(stem));
+    return List.copyOf(stems);
   }
 
   /**
@@ -122,9 +134,11 @@ final class Stems {
    * "Kameras", and the part of a compound is stored by nothing but its stem.
    */
   static Set<String> ofOtherNumber(TextPiece piece, Language language) {
+    if (language != Language.GERMAN) {
+      return Set.of();
+    }
     String singular = Plurals.fold(piece.typed());
-    if (language != Language.GERMAN
-        || !hasStems(piece)
+    if (!hasStems(piece)
         || !GermanCompounds.isLongEnough(singular)
         || ONE_SYLLABLE.matcher(singular).matches()) {
       return Set.of();
@@ -140,20 +154,23 @@ final class Stems {
   /** All that a folded word would have if it were typed by itself. */
   static List<String> ofWord(String typed, List<Language> languages) {
     TextPiece piece = new TextPiece(TextPiece.Kind.WORD, 0, typed, "");
-    Set<String> stems = new LinkedHashSet<>();
+    List<String> stems = new ArrayList<>(languages.size());
     for (Language language : languages) {
-      of(piece, language, stems::add);
+      stems.addAll(of(piece, language));
       stems.addAll(ofOtherNumber(piece, language));
     }
-    return List.copyOf(stems);
+    return stems.size() < 2 ? stems : List.copyOf(new LinkedHashSet<>(stems));
   }
 
   /** The languages are written in Latin or Cyrillic letters. */
   private static boolean hasStems(TextPiece piece) {
-    return piece.kind() == TextPiece.Kind.WORD
-        && !Ascii.hasDigit(piece.text())
-        && !Symbols.hasSymbol(piece.text())
-        && piece.text().chars().allMatch(c -> c < 0x530);
+    String text = piece.text();
+    for (int at = 0; at < text.length(); at++) {
+      if (text.charAt(at) >= 0x530) {
+        return false;
+      }
+    }
+    return piece.kind() == TextPiece.Kind.WORD && !Ascii.hasDigit(text) && !Symbols.hasSymbol(text);
   }
 
   private static void addSpellings(String word, Language language, Set<String> spellings) {

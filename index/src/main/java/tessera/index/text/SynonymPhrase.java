@@ -13,6 +13,8 @@ public record SynonymPhrase(ParsedQuery query, List<List<String>> written) {
   /** It comes before a language's mark, in the text of a synonym, and so in cursors. */
   private static final char CONFINED = '\2';
 
+  private static final WordMemo<SynonymPhrase> READ = new WordMemo<>(1 << 12);
+
   /** The text of a synonym that counts only in the fields of one language. */
   public static String confined(String text, Language language) {
     return CONFINED + language.stemMark() + text;
@@ -33,6 +35,10 @@ public record SynonymPhrase(ParsedQuery query, List<List<String>> written) {
   }
 
   public static SynonymPhrase of(String text, Analysis analysis) {
+    return READ.of(text, analysis, own -> read(own, analysis));
+  }
+
+  private static SynonymPhrase read(String text, Analysis analysis) {
     ParsedQuery query = parse(text, analysis);
     List<List<String>> written = new ArrayList<>(1);
     if (!query.words().isEmpty()) {

@@ -5,7 +5,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 final class SynonymTable {
   static final int MAX_PHRASE_WORDS = 8;
   private static final int MAX_PER_PHRASE = 100;
+  private static final int[] NO_RULES = {};
 
   /** Of the pairs of characters in a phrase's unspaced runs, each of which counts as one word. */
   private static final int MAX_PHRASE_PAIRS = 49;
@@ -44,9 +45,12 @@ final class SynonymTable {
   private final int[][] targets;
 
   /** Sorted; see {@link Phrase#key}. Under the oldest analysis, words with spaces between. */
-  private final List<String> keys;
+  private final PackedStrings keys;
 
   private final int[][] rulesOfKeys;
+
+  /** Has the text of each key, and its first letters. Nearly every look-up ends here. */
+  private final TextSieve keyTexts;
 
   /** The same phrases, by their other spellings. */
   private final LatticeIndex lattices;
@@ -57,6 +61,9 @@ final class SynonymTable {
   private final boolean arePlain;
 
   final RuleWords words;
+
+  /** By word and whether it is unfinished: whether some part of a split of it has a synonym. */
+  final WordMemo<Boolean> partsWithSynonyms = new WordMemo<>(1 << 14);
 
   /** Under the oldest analysis it throws a {@link Refusal} that names the rule and the cause. */
   SynonymTable(JsonNode rules, Analysis analysis) {
@@ -74,6 +81,13 @@ final class SynonymTable {
     phrases = new PackedStrings(draft.texts);
     keys = new PackedStrings(draft.rulesByKey.keySet());
     rulesOfKeys = draft.usefulRules(draft.rulesByKey, !analysis.isExtended());
+    keyTexts = new TextSieve(2 * keys.size());
+    for (String key : keys) {
+      int separator = key.indexOf(Phrase.SEPARATOR);
+      String text = separator < 0 ? key : key.substring(0, separator);
+      keyTexts.add(text);
+      keyTexts.add(startOf(text));
+    }
     lattices = new LatticeIndex(draft.rulesByLattice.keySet());
     rulesOfLattices = draft.usefulRules(draft.rulesByLattice, false);
     arePlain = draft.arePlain;
@@ -95,19 +109,27 @@ final class SynonymTable {
 
     /** The synonyms of some words of a query, apart or run together, each once. */
     Set<String> of(List<TypedWord> words) {
-      Set<String> synonyms = new LinkedHashSet<>();
+      Set<String> synonyms = Set.of();
       List<Phrase> typed =
           analysis.isExtended()
               ? Phrase.ofQuery(words, false)
               : List.of(new Phrase(spaced(words), ""));
-      typed.forEach(phrase -> addOfKeys(phrase, (char) (Phrase.SEPARATOR + 1), synonyms));
+      for (Phrase phrase : typed) {
+        if (keyTexts.mayHave(phrase.text())) {
+          synonyms = new LinkedHashSet<>(synonyms);
+          addOfKeys(phrase, (char) (Phrase.SEPARATOR + 1), synonyms);
+        }
+      }
       return synonyms;
     }
 
     /** The synonyms of all phrases that start so, each once. */
     Set<String> ofStart(Phrase start) {
       Set<String> synonyms = new LinkedHashSet<>();
-      addOfKeys(start, Character.MAX_VALUE, synonyms);
+      if (start.text().length() < Synonyms.MIN_START_LETTERS
+          || keyTexts.mayHave(startOf(start.text()))) {
+        addOfKeys(start, Character.MAX_VALUE, synonyms);
+      }
       return synonyms;
     }
 
@@ -129,8 +151,9 @@ final class SynonymTable {
             if (mixes) {
               inAnyField.add(new Match(from, to, phrase, isStart));
             }
-            textsOf(IntStream.of(rulesOfLattices[phrase]))
-                .forEach(text -> query.replace(from, to, text, isStart ? completed : found));
+            for (int rule : rulesOfLattices[phrase]) {
+              giveTargets(rule, text -> query.replace(from, to, text, isStart ? completed : found));
+            }
           },
           context);
       for (Language language : mixes ? analysis.languages() : List.<Language>of()) {
@@ -140,9 +163,13 @@ final class SynonymTable {
             word -> !Language.isStem(word) || word.startsWith(mark),
             (from, to, phrase, isStart) -> {
               if (!inAnyField.contains(new Match(from, to, phrase, isStart))) {
-                textsOf(IntStream.of(rulesOfLattices[phrase]))
-                    .map(text -> SynonymPhrase.confined(text, language))
-                    .forEach(text -> query.replace(from, to, text, isStart ? completed : found));
+                Consumer<Synonym> taker = isStart ? completed : found;
+                for (int rule : rulesOfLattices[phrase]) {
+                  giveTargets(
+                      rule,
+                      text ->
+                          query.replace(from, to, SynonymPhrase.confined(text, language), taker));
+                }
               }
             },
             context);
@@ -151,21 +178,27 @@ final class SynonymTable {
 
     /** Takes the keys that start with a phrase's text, and whose next char is below a bound. */
     private void addOfKeys(Phrase phrase, char bound, Set<String> synonyms) {
-      int from = placeOf(phrase.text());
-      if (from < keys.size() && keys.get(from).startsWith(phrase.text())) {
-        textsOf(
-                IntStream.range(from, placeOf(phrase.text() + bound))
-                    .filter(key -> phrase.fits(keys.get(key)))
-                    .flatMap(key -> IntStream.of(rulesOfKeys[key]))
-                    .distinct())
-            .forEach(synonyms::add);
+      String text = phrase.text();
+      BitSet taken = new BitSet();
+      for (int key = keys.placeOf(text); key < keys.size(); key++) {
+        String own = keys.get(key);
+        if (!own.startsWith(text)
+            || (own.length() > text.length() && own.charAt(text.length()) >= bound)) {
+          break;
+        }
+        for (int rule : phrase.fits(own) ? rulesOfKeys[key] : NO_RULES) {
+          if (!taken.get(rule)) {
+            taken.set(rule);
+            giveTargets(rule, synonyms::add);
+          }
+        }
       }
     }
 
-    private Stream<String> textsOf(IntStream rules) {
-      return rules
-          .flatMap(rule -> IntStream.of(targets[rule]))
-          .mapToObj(number -> made.computeIfAbsent(number, phrases::get));
+    private void giveTargets(int rule, Consumer<String> texts) {
+      for (int number : targets[rule]) {
+        texts.accept(made.computeIfAbsent(number, phrases::get));
+      }
     }
   }
 
@@ -181,9 +214,8 @@ final class SynonymTable {
         && text.words().stream().allMatch(QueryWord::spelt);
   }
 
-  private int placeOf(String key) {
-    int index = Collections.binarySearch(keys, key);
-    return index < 0 ? -index - 1 : index;
+  private static String startOf(String text) {
+    return text.substring(0, Math.min(text.length(), Synonyms.MIN_START_LETTERS));
   }
 
   /** Those of a rule's phrase, both with its stop words and without. */
@@ -196,9 +228,9 @@ final class SynonymTable {
   }
 
   static List<TypedWord> counted(List<TypedWord> words) {
-    return words.stream().allMatch(TypedWord::counts)
-        ? words
-        : words.stream().filter(TypedWord::counts).toList();
+    List<TypedWord> counted = new ArrayList<>(words);
+    counted.removeIf(word -> !word.counts());
+    return counted;
   }
 
   private static String spaced(List<TypedWord> words) {

@@ -126,10 +126,10 @@ public final class Synonyms {
       return;
     }
     List<QueryWord> words = query.words();
-    List<Set<String>> usual = new ArrayList<>(words.size());
+    List<List<String>> usual = new ArrayList<>(words.size());
     for (QueryWord word : words) {
       context.check();
-      usual.add(word.maxTypos() == 0 ? Set.of() : table().words.near(word, word.maxTypos(), false));
+      usual.add(word.maxTypos() == 0 ? List.of() : table().words.near(word, word.maxTypos(), false));
     }
     Consumer<Synonym> always = synonym -> found.accept(synonym, ANY_CATALOGUE);
     addOfAll(query, usual, always, context);
@@ -144,7 +144,7 @@ public final class Synonyms {
           : word.mayHaveTypoIfUnknown()) {
         int unknown = place;
         Consumer<Synonym> ifUnknown = synonym -> found.accept(synonym, unknown);
-        List<Set<String>> meant = new ArrayList<>(usual);
+        List<List<String>> meant = new ArrayList<>(usual);
         meant.set(place, table().words.near(word, 1, asStart));
         addOfAll(query, meant, over(place, ifUnknown), context);
         addOfEach(query, place, meant.get(place), ifUnknown, context);
@@ -158,39 +158,58 @@ public final class Synonyms {
     for (int place = 0; place < query.words().size() && !table().isEmpty(); place++) {
       context.check();
       int at = place;
+      QueryWord word = query.words().get(place);
       boolean unfinished = query.unfinished() != null && place == query.words().size() - 1;
-      for (WordSplit split : WordGuesses.splitsForRules(query.words().get(place))) {
-        for (boolean isFirst : new boolean[] {true, false}) {
-          TypedWord part = new TypedWord(isFirst ? split.first() : split.second(), 0, true, false);
-          Consumer<Synonym> ofPart =
-              one -> found.accept(new PartSynonym(at, split.first().typed(), isFirst, one.text()));
-          addAsWritten(List.of(part), unfinished && !isFirst, ofPart, ofPart);
-          forEachRespelt(ParsedQuery.ofPart(part.word(), analysis), ofPart, ofPart, context);
-        }
+      Consumer<PartSynonym> placed =
+          one -> found.accept(new PartSynonym(at, one.first(), one.isOfFirst(), one.text()));
+      if (word.spelt()
+          && table()
+              .partsWithSynonyms
+              .of(word.typed(), unfinished, _ -> hasAnyOfParts(word, unfinished, context))) {
+        forEachOfParts(word, unfinished, placed, context);
+      }
+    }
+  }
+
+  private boolean hasAnyOfParts(QueryWord word, boolean unfinished, SearchContext context) {
+    boolean[] hasAny = {false};
+    forEachOfParts(word, unfinished, _ -> hasAny[0] = true, context);
+    return hasAny[0];
+  }
+
+  private void forEachOfParts(
+      QueryWord word, boolean unfinished, Consumer<PartSynonym> found, SearchContext context) {
+    for (WordSplit split : WordGuesses.splitsForRules(word)) {
+      for (boolean isFirst : new boolean[] {true, false}) {
+        TypedWord part = new TypedWord(isFirst ? split.first() : split.second(), 0, true, false);
+        Consumer<Synonym> ofPart =
+            one -> found.accept(new PartSynonym(0, split.first().typed(), isFirst, one.text()));
+        addAsWritten(List.of(part), unfinished && !isFirst, ofPart, ofPart);
+        forEachRespelt(ParsedQuery.ofPart(part.word(), analysis), ofPart, ofPart, context);
       }
     }
   }
 
   /** With any of the words replaced at once, each by one of those that it may be a slip for. */
   private void addOfAll(
-      ParsedQuery query, List<Set<String>> meant, Consumer<Synonym> found, SearchContext context) {
-    if (meant.stream().allMatch(Set::isEmpty)) {
-      return;
-    }
-    SpellingLattice lattice = new SpellingLattice(query);
+      ParsedQuery query, List<List<String>> meant, Consumer<Synonym> found, SearchContext context) {
+    SpellingLattice lattice = null;
     for (int place = 0; place < meant.size(); place++) {
       for (String word : meant.get(place)) {
+        lattice = lattice == null ? new SpellingLattice(query) : lattice;
         lattice.add(place, word, false);
       }
     }
-    table().reader().ofSpellings(lattice, found, found, context);
+    if (lattice != null) {
+      table().reader().ofSpellings(lattice, found, found, context);
+    }
   }
 
   /** With one replaced. The phrase may then have stop words, or be run together. */
   private void addOfEach(
       ParsedQuery query,
       int place,
-      Set<String> meant,
+      List<String> meant,
       Consumer<Synonym> found,
       SearchContext context) {
     boolean unfinished = query.unfinished() != null && place < query.words().size() - 1;
@@ -264,14 +283,15 @@ public final class Synonyms {
 
   /** The words near a place, with the one there replaced. */
   private static List<TypedWord> with(List<TypedWord> words, int place, String form) {
-    return words.stream()
-        .filter(word -> Math.abs(word.place() - place) <= MAX_PHRASE_WORDS)
-        .map(
-            word ->
-                word.counts() && word.place() == place
-                    ? new TypedWord(new QueryWord(form, form, true), place, true, word.bound())
-                    : word)
-        .toList();
+    List<TypedWord> near = new ArrayList<>();
+    for (TypedWord word : words) {
+      if (word.counts() && word.place() == place) {
+        near.add(new TypedWord(new QueryWord(form, form, true), place, true, word.bound()));
+      } else if (Math.abs(word.place() - place) <= MAX_PHRASE_WORDS) {
+        near.add(word);
+      }
+    }
+    return near;
   }
 
   private static int endOf(List<TypedWord> run) {

@@ -96,11 +96,24 @@ public final class WordGuesses {
 
   /** Those that are the query's own words, with a space more or less. */
   static List<Alternative> joinedOrSplit(ParsedQuery query, Analysis analysis, Sieve sieve) {
-    // What is no word may still have the stem of one.
-    List<Alternative> all =
-        joinsAndSplits(query.typed(), analysis.languages().isEmpty() ? sieve : Sieve.NONE);
+    List<Alternative> all = joinsAndSplits(query.typed(), ofUnstemmed(sieve, analysis));
     all.addAll(query.fallbacks());
     return all.isEmpty() ? all : inEachForm(all, analysis, sieve);
+  }
+
+  /** What is no word may still have the stem of one, unless it is a first part. */
+  private static Sieve ofUnstemmed(Sieve sieve, Analysis analysis) {
+    if (analysis.languages().isEmpty()) {
+      return sieve;
+    }
+    return analysis.languages().contains(Language.GERMAN)
+        ? Sieve.NONE
+        : new Sieve() {
+          @Override
+          public boolean mayBeHeld(String text, int from, int to, String rest) {
+            return from > 0 || !rest.isEmpty() || sieve.mayBeHeld(text, from, to, rest);
+          }
+        };
   }
 
   /**
@@ -275,14 +288,20 @@ public final class WordGuesses {
   /** Takes guesses as typed. Stemming is slow, and most cuts give no first word. */
   private static List<Alternative> inEachForm(
       List<Alternative> typed, Analysis analysis, Sieve sieve) {
-    List<List<String>> firsts = typed.stream().map(one -> formsOfFirst(one, analysis)).toList();
-    Set<String> held = sieve.among(firsts.stream().flatMap(List::stream).toList());
+    List<List<String>> firsts = new ArrayList<>(typed.size());
+    List<String> allFirsts = new ArrayList<>();
+    for (Alternative guess : typed) {
+      firsts.add(formsOfFirst(guess, analysis));
+      allFirsts.addAll(firsts.getLast());
+    }
+    Set<String> held = sieve.among(allFirsts);
     List<Alternative> all = new ArrayList<>();
     for (int i = 0; i < typed.size(); i++) {
       Alternative guess = typed.get(i);
       Consumer<List<String>> add =
           words -> all.add(new Alternative(guess.from(), guess.to(), words, guess.needsHeadline()));
-      List<String> own = firsts.get(i).stream().filter(held::contains).toList();
+      List<String> own = firsts.get(i);
+      own.retainAll(held);
       if (guess.words().size() == 1) {
         formsOfLast(guess, analysis).forEach(joined -> add.accept(List.of(joined)));
       } else if (!own.isEmpty()) {
@@ -360,7 +379,7 @@ public final class WordGuesses {
         }
       }
     }
-    return others.isEmpty() || word.chars().allMatch(Ascii::isLetter) ? others : List.of();
+    return others.isEmpty() || Ascii.areLetters(word) ? others : List.of();
   }
 
   /** English doubles a last consonant before an ending: knit, knitted. */

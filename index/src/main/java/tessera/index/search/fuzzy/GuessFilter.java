@@ -1,6 +1,7 @@
 package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,8 @@ import tessera.index.segment.LiveSegment;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
+import tessera.index.text.HalfTypedGuess;
+import tessera.index.text.Language;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.WordGuesses;
 
@@ -27,16 +30,29 @@ final class GuessFilter implements WordGuesses.Sieve {
   private final List<KnownWords> known = new ArrayList<>(1);
   private final List<LiveSegment> unlearnt = new ArrayList<>(0);
 
+  private boolean isReady;
+
+  /** One search uses it. It costs nothing until it is asked. */
   GuessFilter(IndexView view) {
     this.view = view;
-    if (!sortSegments()) {
+  }
+
+  List<Alternative> guessesAt(ParsedQuery query) {
+    getReady();
+    return WordGuesses.of(query, view.schema().analysis(), this);
+  }
+
+  List<HalfTypedGuess> halfTypedGuessesAt(ParsedQuery query) {
+    getReady();
+    return WordGuesses.halfTyped(query, view.schema().analysis(), this);
+  }
+
+  private void getReady() {
+    if (!isReady && !sortSegments()) {
       Vocabulary.of(view).learn(view.segments(), Vocabulary.LESSON_WORDS);
       var _ = sortSegments();
     }
-  }
-
-  static List<Alternative> guessesAt(ParsedQuery query, IndexView view) {
-    return WordGuesses.of(query, view.schema().analysis(), new GuessFilter(view));
+    isReady = true;
   }
 
   @Override
@@ -98,9 +114,12 @@ final class GuessFilter implements WordGuesses.Sieve {
     }
     List<String> learnable = new ArrayList<>(words.size());
     List<String> others = new ArrayList<>(0);
-    words.forEach(word -> (Vocabulary.learns(word) ? learnable : others).add(word));
+    for (String word : words) {
+      (Language.isStem(word) || Vocabulary.learns(word) ? learnable : others).add(word);
+    }
     Set<String> held = new HashSet<>();
     known.forEach(set -> addKnown(learnable, set, held));
+    learnable.removeIf(held::contains);
     addFound(learnable, unlearnt, held);
     addFound(others, view.segments(), held);
     return held;
@@ -122,13 +141,24 @@ final class GuessFilter implements WordGuesses.Sieve {
   }
 
   private static void addKnown(List<String> words, KnownWords known, Set<String> held) {
-    List<Term> terms = words.stream().map(GuessFilter::termOf).toList();
-    Set<Term> found = new HashSet<>();
-    known.sift(terms, found);
-    for (int i = 0; i < words.size(); i++) {
-      if (found.contains(terms.get(i))) {
-        held.add(words.get(i));
+    long[] hashes = new long[words.size()];
+    Arrays.setAll(hashes, i -> WordFilter.hashOf(words.get(i)));
+    known.prefetch(hashes, hashes.length);
+    List<Term> likely = new ArrayList<>();
+    for (int i = 0; i < hashes.length; i++) {
+      if (!known.mayHaveSpelling(hashes[i])) {
+        continue;
       }
+      if (Language.isStem(words.get(i))) {
+        held.add(words.get(i));
+      } else {
+        likely.add(termOf(words.get(i)));
+      }
+    }
+    if (!likely.isEmpty()) {
+      Set<Term> found = new HashSet<>();
+      known.sift(likely, found);
+      found.forEach(term -> held.add(TypoCandidates.textOf(term)));
     }
   }
 

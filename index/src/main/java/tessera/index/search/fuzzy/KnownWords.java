@@ -19,7 +19,7 @@ import tessera.index.text.QueryWord;
  *
  * <p>A hash table leads to each word's key, so it knows exactly which words it has. A Bloom filter
  * has every spelling of each word, the letters that follow each start of those, and the letters
- * that fill each blank that could be made in one.
+ * that fill each blank that could be made in one. Stems are in that filter alone.
  */
 final class KnownWords implements WordFilter {
   private static final int SLOTS_PER_WORD = 2;
@@ -111,6 +111,14 @@ final class KnownWords implements WordFilter {
     // The slot comes last, so whoever finds the word there can count on its text and the filter.
     news.add(spellings, () -> fillSlot(words, index, first));
     return true;
+  }
+
+  /** Takes the hashes of their spellings. They need no room. */
+  void addStems(long[] hashes, int count) {
+    prefetch(hashes, count);
+    for (int i = 0; i < count; i++) {
+      addWhole(hashes[i]);
+    }
   }
 
   private void fillSlot(WordBatch words, int index, int first) {
@@ -220,6 +228,10 @@ final class KnownWords implements WordFilter {
     for (int i = 0; i < (needsStarts ? 2 * length : length); i++) {
       addLetter(hashes[i], spelling.charAt(i % length));
     }
+    addWhole(hash);
+  }
+
+  private void addWhole(long hash) {
     set(longOf(mix(hash), 0), spellingBits(mix(hash)));
   }
 

@@ -28,7 +28,6 @@ import tessera.index.text.PartSynonym;
 import tessera.index.text.QueryWord;
 import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
-import tessera.index.text.WordGuesses;
 
 /**
  * What a query's words stand for in one snapshot, whatever its filters are. Nothing is worked out
@@ -261,9 +260,8 @@ final class QueryExpansion {
 
   /** Says whether there are any. */
   private boolean addGuesses() {
-    GuessFilter sieve = new GuessFilter(view);
-    List<Alternative> guesses = WordGuesses.of(query, view.schema().analysis(), sieve);
-    List<HalfTypedGuess> halfTyped = WordGuesses.halfTyped(query, view.schema().analysis(), sieve);
+    List<Alternative> guesses = synonymForms.guesses.guessesAt(query);
+    List<HalfTypedGuess> halfTyped = synonymForms.guesses.halfTypedGuessesAt(query);
     boolean hasAny = !guesses.isEmpty() || !halfTyped.isEmpty() || hasSynonymsOfParts;
     if (hasAny) {
       var _ = segments();

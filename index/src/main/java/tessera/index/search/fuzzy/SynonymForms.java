@@ -26,6 +26,9 @@ final class SynonymForms {
 
   private record Key(String text, String beside, Degree degree) {}
 
+  /** The query's own guesses go through it too. */
+  final GuessFilter guesses;
+
   private final IndexView view;
   private final SoughtTerms terms;
   private final List<String> typed;
@@ -46,6 +49,7 @@ final class SynonymForms {
       SearchContext context) {
     this.terms = terms;
     view = terms.view;
+    guesses = new GuessFilter(view);
     this.typed = typed;
     this.typoFinder = typoFinder;
     this.census = census;
@@ -82,7 +86,7 @@ final class SynonymForms {
     List<Alternative> others = new ArrayList<>(0);
     WordForms forms = new WordForms(terms);
     if (key.degree != Degree.EXACT) {
-      others.addAll(GuessFilter.guessesAt(phrase.query(), view));
+      others.addAll(guesses.guessesAt(phrase.query()));
       if (key.degree == Degree.MISTYPED) {
         addTypos(phrase.query().words(), others);
       }

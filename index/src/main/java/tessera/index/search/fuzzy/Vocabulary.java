@@ -1,5 +1,7 @@
 package tessera.index.search.fuzzy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.foreign.Arena;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +21,7 @@ import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentCache;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
+import tessera.index.text.Language;
 
 /**
  * Learns the words of an index's segments, so that a word's typos and guesses are found once and
@@ -216,6 +219,7 @@ final class Vocabulary {
     private final KnownWords words;
     private final BytesRefBuilder key = new BytesRefBuilder();
     private final WordBatch batch = new WordBatch(WORDS_PER_STEP);
+    private final long[] stems = new long[WORDS_PER_STEP];
     private int work;
 
     Lesson(Segment segment, KnownWords words, int work) {
@@ -253,22 +257,28 @@ final class Vocabulary {
       return Objects.requireNonNull(joined.course);
     }
 
-    /** Puts in the batch those of a step's words that matter. */
+    /** Learns a step's stems, and puts in the batch those of its other words that matter. */
     private void read(int block) {
       TermDictionary.Cursor cursor = dictionary.cursor();
       cursor.moveBefore(block);
       batch.count = 0;
       int count = 0;
+      int stemCount = 0;
       while (count < WORDS_PER_STEP && cursor.next()) {
         cursor.updateKey(key);
         if (key.byteAt(0) != Term.WORD) {
           break;
         }
         count++;
-        if (isSpelt(key.get())) {
+        if (key.length() > Term.KIND_BYTES && key.byteAt(Term.KIND_BYTES) == Language.STEM_SIGN) {
+          int length = key.length() - Term.KIND_BYTES;
+          stems[stemCount++] =
+              WordFilter.hashOf(new String(key.bytes(), Term.KIND_BYTES, length, UTF_8));
+        } else if (isSpelt(key.get())) {
           batch.addUnlessDigit(key.bytes(), key.length());
         }
       }
+      words.addStems(stems, stemCount);
       work -= count;
     }
 

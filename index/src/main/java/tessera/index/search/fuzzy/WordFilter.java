@@ -29,6 +29,14 @@ interface WordFilter {
     return hash * HASH_BASE + letter;
   }
 
+  static long hashOf(String text) {
+    long hash = EMPTY_HASH;
+    for (int at = 0; at < text.length(); at++) {
+      hash = extend(hash, text.charAt(at));
+    }
+    return hash;
+  }
+
   /** Mixes by laying the halves of a 128-bit product over each other. */
   static long fold(long a, long b) {
     return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
