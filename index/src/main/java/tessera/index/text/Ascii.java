@@ -18,6 +18,16 @@ final class Ascii {
     return c >= 'a' && c <= 'z';
   }
 
+  /** Whether any text is ASCII with nothing in it that could be HTML. */
+  static boolean isShownAsItIs(String text) {
+    for (int at = text.indexOf('&'); at >= 0; at = text.indexOf('&', at + 1)) {
+      if (at + 1 < text.length() && text.charAt(at + 1) != ' ') {
+        return false;
+      }
+    }
+    return text.indexOf('<') < 0 && Folding.isAscii(text);
+  }
+
   static boolean areLetters(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (!isLetter(text.charAt(i))) {

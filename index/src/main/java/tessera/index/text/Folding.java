@@ -160,11 +160,10 @@ final class Folding {
   }
 
   static boolean isAscii(String text) {
+    int all = 0;
     for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) >= 0x80) {
-        return false;
-      }
+      all |= text.charAt(i);
     }
-    return true;
+    return all < 0x80;
   }
 }

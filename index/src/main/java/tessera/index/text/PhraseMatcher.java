@@ -8,7 +8,9 @@ import static tessera.index.text.Presence.LIKELY;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tessera.index.text.Token.Kind;
 import tessera.index.text.Token.Seam;
 
@@ -22,7 +24,8 @@ public final class PhraseMatcher {
   private static final int MAX_EXTRAS_IN_A_ROW = 8;
 
   /** The phrase with its umlauts folded, or spelt out. */
-  private record Spelling(List<Token> tokens, PhraseWindows windows) {}
+  private record Spelling(
+      List<Token> tokens, PhraseWindows windows, @Nullable PhraseOutline outline) {}
 
   private final List<Spelling> spellings = new ArrayList<>(1);
 
@@ -31,7 +34,7 @@ public final class PhraseMatcher {
     for (String folded : foldingsOf(shown)) {
       List<Token> tokens = Tokens.ofFolded(QUOTED.matcher(folded).replaceAll("$2"));
       if (!tokens.isEmpty()) {
-        spellings.add(new Spelling(tokens, new PhraseWindows(tokens)));
+        spellings.add(new Spelling(tokens, new PhraseWindows(tokens), PhraseOutline.of(tokens)));
       }
     }
   }
@@ -44,9 +47,44 @@ public final class PhraseMatcher {
         .orElse(List.of(folded));
   }
 
+  /**
+   * Whether a text has it at least so surely.
+   *
+   * @param reading gives what is shown of a text that is more than plain ASCII
+   */
+  boolean isIn(String text, Presence least, UnaryOperator<String> reading) {
+    boolean isPlain = Ascii.isShownAsItIs(text);
+    String shown = isPlain ? text : reading.apply(text);
+    List<String> foldings = isPlain ? List.of(text) : foldingsOf(shown);
+    Presence found = least.compareTo(LIKELY) < 0 ? null : byOutlines(foldings);
+    if (found == null || (found == CERTAIN && shown.indexOf('<') >= 0)) {
+      found = in(shown, isPlain ? foldingsOf(shown) : foldings);
+    }
+    return found.compareTo(least) >= 0;
+  }
+
+  /** See {@link PhraseOutline#in}. */
+  private @Nullable Presence byOutlines(List<String> texts) {
+    Presence found = ABSENT;
+    for (String text : texts) {
+      for (Spelling spelling : spellings) {
+        Presence own = spelling.outline == null ? null : spelling.outline.in(text);
+        if (own == CERTAIN) {
+          return own;
+        }
+        found = own == null ? null : found;
+      }
+    }
+    return found;
+  }
+
   /** Takes a text that has no HTML. */
   public Presence in(String shown) {
-    Presence found = in(foldingsOf(shown), (_, _) -> false);
+    return in(shown, foldingsOf(shown));
+  }
+
+  private Presence in(String shown, List<String> foldings) {
+    Presence found = in(foldings, (_, _) -> false);
     String untagged = found == CERTAIN ? OtherReadings.withoutTags(shown) : shown;
     return untagged.equals(shown) ? found : in(foldingsOf(untagged), (_, _) -> false).or(LIKELY);
   }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -86,14 +87,16 @@ public record TextPattern(
   public static TextPattern ofPhrase(String text, Presence least, int analysisVersion) {
     Analysis analysis = new Analysis(analysisVersion, List.of());
     Value wanted = new Value(text, null);
-    Function<Value, String> reading =
-        value ->
-            (least == Presence.CERTAIN ? value.withNewestHtml(analysis) : value).shownBy(analysis);
-    PhraseMatcher phrase = new PhraseMatcher(reading.apply(wanted));
+    UnaryOperator<String> reading =
+        own ->
+            analysis.shown(
+                Analysis.wellFormed(
+                    least == Presence.CERTAIN ? analysis.withNewestHtml(own) : own));
+    PhraseMatcher phrase = new PhraseMatcher(reading.apply(text));
     return new TextPattern(
         analysis,
         spellingsOf(analysis.parse(wanted.shownBy(analysis), false)),
-        inAny(value -> phrase.in(reading.apply(value)).compareTo(least) >= 0));
+        inAny(value -> phrase.isIn(value.text, least, reading)));
   }
 
   /**
@@ -203,7 +206,14 @@ public record TextPattern(
   }
 
   private static Predicate<List<Value>> inAny(Predicate<Value> test) {
-    return values -> values.stream().anyMatch(test);
+    return values -> {
+      for (Value value : values) {
+        if (test.test(value)) {
+          return true;
+        }
+      }
+      return false;
+    };
   }
 
   private boolean hasWords(List<Value> values) {

@@ -56,6 +56,10 @@ public final class Tokens {
   public static List<String> of(String shown) {
     List<String> words = new ArrayList<>();
     String folded = Analysis.foldByNewestRules(shown);
+    if (!folded.isEmpty() && folded.length() < MAX_CHARS && Ascii.areLetters(folded)) {
+      words.add(folded);
+      return words;
+    }
     List<Token> all =
         ofFolded(folded.indexOf('#') < 0 ? folded : GAUGE.matcher(folded).replaceAll("$0,"));
     for (int at = 0; at < all.size(); at++) {
@@ -97,7 +101,9 @@ public final class Tokens {
 
   /** Call it before folding, which makes all spaces alike. */
   static String withGroupsMarked(String shown) {
-    return GROUP_SEPARATOR.matcher(shown).replaceAll(GROUP_MARK);
+    return shown.indexOf('\'') < 0 && Folding.isAscii(shown)
+        ? shown
+        : GROUP_SEPARATOR.matcher(shown).replaceAll(GROUP_MARK);
   }
 
   static List<Token> ofFolded(String folded) {
