@@ -179,10 +179,15 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
     }
   }
 
-  /** As {@link #indexWords}, for text with no HTML. It points at each place that gives a word. */
-  void traceWords(TextPassage shown, @Nullable Language language, Consumer<String> words) {
+  /**
+   * As {@link #indexWords}, for text with no HTML. It points at each place that gives a word.
+   *
+   * @param leastBytes a shorter text gets the {@link WordLimit} of one so long
+   */
+  void traceWords(
+      TextPassage shown, @Nullable Language language, int leastBytes, Consumer<String> words) {
     BytesRef utf8 = new BytesRef(shown.text);
-    WordLimit wordLimit = new WordLimit(utf8.length, true);
+    WordLimit wordLimit = new WordLimit(Math.max(leastBytes, utf8.length), true);
     new AnalysisFastPath(utf8, shown, this, wordLimit, word -> words.accept(word.utf8ToString()))
         .run();
     if (language == null) {

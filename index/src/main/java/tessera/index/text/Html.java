@@ -83,7 +83,7 @@ final class Html {
   }
 
   static boolean isIn(String text) {
-    return (text.indexOf('<') >= 0 || text.indexOf('&') >= 0)
+    return (text.indexOf('<') >= 0 || (text.indexOf('&') >= 0 && text.indexOf(';') >= 0))
         && SIGN.matcher(text)
             .results()
             .anyMatch(sign -> sign.group(1) == null || Entities.isNamedEntity(sign.group(1)));

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -77,7 +78,41 @@ public final class Plurals {
   private static final long FIRST_CHANGED =
       CHANGED.stream().mapToLong(ending -> 1L << ending.charAt(0)).reduce(0, (a, b) -> a | b);
 
+  /** By the first letters of a form, those of its spellings that start otherwise. */
+  private static final Map<String, Set<String>> OTHER_OPENINGS = otherOpenings();
+
   private Plurals() {}
+
+  /**
+   * Gives any other first three letters that a word may have whose form starts as a text does:
+   * "mic" for "mo".
+   */
+  static void otherOpenings(String start, Consumer<String> openings) {
+    OTHER_OPENINGS.getOrDefault(openingOf(start), Set.of()).forEach(openings);
+    if (start.startsWith("y", 2)) {
+      openings.accept(start.substring(0, 2) + "i");
+    }
+  }
+
+  private static Map<String, Set<String>> otherOpenings() {
+    Map<String, Set<String>> others = new HashMap<>();
+    for (String word :
+        Stream.concat(EXCEPTIONS.keySet().stream(), ENDINGS.stream().map(Ending::plural)).toList()) {
+      String opening = openingOf(fold(word));
+      for (int length = 1; length <= opening.length(); length++) {
+        if (!word.startsWith(opening.substring(0, length))) {
+          others
+              .computeIfAbsent(opening.substring(0, length), _ -> new HashSet<>())
+              .add(openingOf(word));
+        }
+      }
+    }
+    return others;
+  }
+
+  private static String openingOf(String word) {
+    return word.substring(0, Math.min(3, word.length()));
+  }
 
   /** Every word that folds to a form, itself first: "cooky", "cookies", "cookie", "cookys". */
   public static List<String> spellings(String form) {

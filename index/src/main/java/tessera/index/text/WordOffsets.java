@@ -18,10 +18,23 @@ public final class WordOffsets {
   private final BitSet written = new BitSet();
   private Span current = new Span(0, 0);
   private final int readChars;
+  private final boolean isWhole;
   private int count;
 
   /** Reads no more than so many chars. */
   public WordOffsets(String text, int maxChars, @Nullable Language language, Analysis analysis) {
+    this(text, maxChars, language, analysis, null);
+  }
+
+  /**
+   * @param sought if there are some, other words may be left out
+   */
+  public WordOffsets(
+      String text,
+      int maxChars,
+      @Nullable Language language,
+      Analysis analysis,
+      @Nullable SoughtWords sought) {
     String start = Analysis.wellFormed(text.substring(0, Math.min(text.length(), maxChars)));
     readChars = start.length();
     TextPassage whole = TextPassage.traced(start, written::set);
@@ -31,19 +44,26 @@ public final class WordOffsets {
                 analysis.readsEscapedHtml() ? EscapedHtml.read(whole, TextPassage.of(text)) : whole,
                 analysis.readsRaisedMarks())
             : whole;
-    analysis.traceWords(
-        TextPassage.traced(shown.text, (from, to) -> current = new Span(from, to)),
-        language,
-        this::add);
+    isWhole = sought == null || !StretchTracer.find(shown.text, language, analysis, sought, this::add);
+    if (isWhole) {
+      analysis.traceWords(
+          TextPassage.traced(shown.text, (from, to) -> current = new Span(from, to)),
+          language,
+          0,
+          this::add);
+    }
   }
 
   public Set<String> words() {
     return byWord.keySet();
   }
 
-  /** What it took to find them, in units of 0.2 to 1 µs. A new word costs more than a repeat. */
+  /**
+   * What it took to find them, in units of 0.2 to 1 µs. A new word costs more than a repeat. It
+   * does not depend on what is sought, since that may differ between nodes.
+   */
   public int work() {
-    return count + 4 * byWord.size() + readChars / 8 + 1;
+    return (isWhole ? count + 4 * byWord.size() : 0) + readChars / 8 + 1;
   }
 
   /** In no order, and perhaps with repeats. */
@@ -65,6 +85,11 @@ public final class WordOffsets {
   /** Where a span ends in the text as it was written. */
   public int writtenEndOf(Span span) {
     return shown.endOf(span.to - 1);
+  }
+
+  private void add(String word, int from, int to) {
+    current = new Span(from, to);
+    add(word);
   }
 
   private void add(String word) {

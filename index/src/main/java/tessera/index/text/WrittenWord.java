@@ -1,8 +1,10 @@
 package tessera.index.text;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -19,17 +21,16 @@ public record WrittenWord(int start, int end, String text, String folded) {
       Pattern.compile(RUN + "(?:(?<=\\d)[" + IN_NUMBERS + "](?=\\d)" + RUN + ")*+");
 
   public static List<WrittenWord> allIn(String text, Function<String, List<String>> tokenizer) {
-    return WORD.matcher(text)
-        .results()
-        .map(
-            word ->
-                new WrittenWord(
-                    word.start(),
-                    word.end(),
-                    word.group().toLowerCase(Locale.ROOT),
-                    fold(word.group(), tokenizer)))
-        .filter(word -> !word.folded.isEmpty() && word.text.length() <= WordSplitter.MAX_WORD_CHARS)
-        .toList();
+    List<WrittenWord> words = new ArrayList<>();
+    for (Matcher found = WORD.matcher(text); found.find(); ) {
+      String word = found.group();
+      String small = word.toLowerCase(Locale.ROOT);
+      if (small.length() <= WordSplitter.MAX_WORD_CHARS) {
+        words.add(new WrittenWord(found.start(), found.end(), small, fold(word, tokenizer)));
+      }
+    }
+    words.removeIf(word -> word.folded.isEmpty());
+    return words;
   }
 
   private static String fold(String word, Function<String, List<String>> tokenizer) {

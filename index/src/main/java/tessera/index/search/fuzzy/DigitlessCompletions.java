@@ -8,6 +8,7 @@ import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.WordIterator;
+import tessera.index.text.SoughtWords;
 
 /**
  * The words with any of some guessed starts. Those with a digit are left out, since the {@link
@@ -25,6 +26,10 @@ final class DigitlessCompletions extends WordExpansion {
     BytesRef utf8 = new BytesRef(word);
     return word.chars().noneMatch(letter -> letter >= '0' && letter <= '9')
         && starts.stream().anyMatch(start -> StringHelper.startsWith(utf8, start));
+  }
+
+  void addTo(SoughtWords sought) {
+    starts.forEach(start -> sought.addStart(start.utf8ToString()));
   }
 
   @Override

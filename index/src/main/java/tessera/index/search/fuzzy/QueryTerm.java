@@ -11,6 +11,7 @@ import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.QueryWord;
+import tessera.index.text.SoughtWords;
 
 /** One distinct word of a query, and all the ways in which a listing may have it. */
 final class QueryTerm {
@@ -132,6 +133,18 @@ final class QueryTerm {
       }
     }
     return found;
+  }
+
+  /** Adds all that {@link #formsAmong} may find. */
+  void addTo(SoughtWords sought, DocBatch batch) {
+    exact.addTo(sought);
+    guessed.addTo(sought);
+    if (mayHaveTypos) {
+      slips(batch).addTo(sought);
+    }
+    if (nearStarts != null) {
+      nearStarts.addTo(sought);
+    }
   }
 
   boolean isTypoOf(String other, DocBatch batch) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.Segment;
+import tessera.index.text.SoughtWords;
 
 /** A query's distinct words, with all that each stands for in one search. */
 public final class QueryTerms {
@@ -69,6 +70,13 @@ public final class QueryTerms {
   /** Whether typos count in this search, and with them a listing's headline has every word. */
   public boolean areLooselyInHeadline(Segment segment, int doc) {
     return loose && segments.get(indexOf(segment)).hasAllLooselyInHeadline(doc);
+  }
+
+  /** All that {@link #formsAmong} may find. */
+  public SoughtWords soughtWords() {
+    SoughtWords sought = new SoughtWords();
+    words.forEach(word -> word.addTo(sought, batch));
+    return sought;
   }
 
   /** For each, those of the words of one of a listing's texts that count towards having it. */

@@ -12,6 +12,7 @@ import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
+import tessera.index.text.SoughtWords;
 
 /** The words that a typed word may be a slip for. */
 final class TypoCandidates extends WordExpansion {
@@ -37,6 +38,10 @@ final class TypoCandidates extends WordExpansion {
       words = terms.stream().map(TypoCandidates::textOf).collect(toSet());
     }
     return words.contains(word);
+  }
+
+  void addTo(SoughtWords sought) {
+    terms.forEach(term -> sought.add(textOf(term)));
   }
 
   static String textOf(Term word) {

@@ -1,6 +1,7 @@
 package tessera.index.search.fuzzy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +23,7 @@ import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
 import tessera.index.text.Plurals;
 import tessera.index.text.QueryWord;
+import tessera.index.text.SoughtWords;
 
 /**
  * Some ways to have one word of a query: all the words of a phrase, any word with a start, each
@@ -46,6 +48,7 @@ final class WordForms {
   private final SoughtTerms terms;
   private final Map<List<String>, List<Sought>> phrases = new LinkedHashMap<>(2);
   private final List<Sought> starts = new ArrayList<>(0);
+  private final List<String> startTexts = new ArrayList<>(0);
   private final List<DigitlessCompletions> guessedStarts = new ArrayList<>(0);
   private List<Listing> named = List.of();
 
@@ -150,11 +153,23 @@ final class WordForms {
 
   void addStart(String start) {
     starts.add(terms.start(start));
+    startTexts.add(start);
     completions.add(null);
   }
 
   void name(List<Listing> listings) {
     named = listings;
+  }
+
+  /** Adds all that {@link #addAmong} may find. */
+  void addTo(SoughtWords sought) {
+    phrases.keySet().forEach(phrase -> phrase.forEach(sought::add));
+    startTexts.forEach(sought::addStart);
+    guessedStarts.forEach(words -> words.addTo(sought));
+    if (inHeadline != null) {
+      inHeadline.addTo(sought);
+    }
+    conjunctions.forEach(conjunction -> conjunction.all.forEach(word -> word.addTo(sought)));
   }
 
   /**
@@ -166,11 +181,14 @@ final class WordForms {
   void addAmong(
       Set<String> ofText, Listing listing, boolean inParts, DocBatch batch, Set<String> found) {
     for (List<String> phrase : phrases.keySet()) {
+      if (Collections.disjoint(ofText, phrase)) {
+        continue;
+      }
       List<String> here = new ArrayList<>(phrase);
       here.retainAll(ofText);
       boolean isAllHere = here.size() == phrase.size() && !needsHeadline;
       if ((inParts || ofSynonyms.contains(phrase) || Set.copyOf(phrase).size() == 1)
-          && (isAllHere || (!here.isEmpty() && has(listing, phrase)))) {
+          && (isAllHere || has(listing, phrase))) {
         found.addAll(here);
       }
     }
