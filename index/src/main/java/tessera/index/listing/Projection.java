@@ -20,6 +20,9 @@ public final class Projection {
   /** The chosen names outside the schema, or null for all. */
   private final @Nullable Set<BytesRef> others;
 
+  /** A bit for the length of each of those, which spares most members a look-up. */
+  private final long lengthsOfOthers;
+
   /** No member after this tag is chosen. */
   private final int lastTag;
 
@@ -28,6 +31,11 @@ public final class Projection {
     this.schema = schema;
     this.chosen = chosen;
     this.others = others;
+    long lengths = 0;
+    for (BytesRef name : others == null ? Set.<BytesRef>of() : others) {
+      lengths |= 1L << name.length;
+    }
+    lengthsOfOthers = lengths;
     this.lastTag = lastTag;
   }
 
@@ -77,7 +85,8 @@ public final class Projection {
 
   private boolean isChosen(MemberCursor member) {
     return member.tag == StoredMember.NAMED
-        ? others == null || others.contains(member.name())
+        ? others == null
+            || ((lengthsOfOthers >>> member.nameLength & 1) != 0 && others.contains(member.name()))
         : chosen == null || chosen[member.tag];
   }
 

@@ -1,7 +1,9 @@
 package tessera.index.text;
 
 import com.ibm.icu.lang.UCharacter;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.index.text.Token.Kind;
 import tessera.index.text.Token.Seam;
@@ -10,64 +12,90 @@ import tessera.index.text.Token.Seam;
  * Settles for most texts, without cutting them into tokens, whether a phrase of words and numbers
  * is in them by more than a guess. It takes folded text, or ASCII as it is. Immutable.
  *
- * <p>A text that has the phrase has, among its letters and digits, the start that all the spellings
- * of each word share, and then that of the next word within the length of an ending. Zeros are
- * passed over like marks, since folding may add one.
+ * <p>A text that has the phrase has, among its letters and digits, a spelling of each word right
+ * after one of the word before. Zeros are passed over like marks, since folding may add one.
  */
 final class PhraseOutline {
-  /** For the 's of a possessive, after the longest spelling. */
-  private static final int FURTHER_LETTERS = 2;
+  /** A place that takes more is left to the tokens. */
+  private static final int MAX_STEPS = 256;
 
   private static final String MAY_FOLLOW = " ,)";
 
-  private final String[] starts;
+  /** For each word, the letters and digits of its spellings. */
+  private final String[][] spellings;
 
-  /** For each start, the most letters that may follow it within its word. */
-  private final int[] endings;
+  /** For each word, whether a text may run it into the next. */
+  private final boolean[] joinsNext;
 
   /** The words with spaces between, if they are all ASCII letters and were written so. */
   private final @Nullable String plain;
 
-  private PhraseOutline(List<Token> phrase) {
-    starts = new String[phrase.size()];
-    endings = new int[phrase.size()];
+  private PhraseOutline(String[][] spellings, boolean[] joinsNext, @Nullable String plain) {
+    this.spellings = spellings;
+    this.joinsNext = joinsNext;
+    this.plain = plain;
+  }
+
+  /** Null for a phrase with a sign, or with halves whose plural as one word changes the first. */
+  static @Nullable PhraseOutline of(List<Token> phrase) {
+    String[][] spellings = new String[phrase.size()][];
+    boolean[] joinsNext = new boolean[phrase.size()];
     boolean isPlain = true;
-    for (int i = 0; i < starts.length; i++) {
+    for (int i = 0; i < phrase.size(); i++) {
       Token token = phrase.get(i);
-      StringBuilder start = new StringBuilder();
-      token.commonStart().chars().filter(c -> counts((char) c)).forEach(start::appendCodePoint);
-      starts[i] = start.toString();
-      for (String spelling : Plurals.spellings(token.singular())) {
-        endings[i] = Math.max(endings[i], spelling.length() - start.length() + FURTHER_LETTERS);
+      joinsNext[i] = i + 1 < phrase.size() && mayBeOneWord(token, phrase.get(i + 1));
+      Set<String> own = spellingsOf(phrase, i, joinsNext);
+      if (own.isEmpty() || (token.kind() != Kind.LETTERS && token.kind() != Kind.NUMBER)) {
+        return null;
       }
+      spellings[i] = own.stream().map(PhraseOutline::withoutMarks).toArray(String[]::new);
       isPlain &=
           Ascii.areLetters(token.text())
               && token.seam() == Seam.SPACE
               && token.signs().equals(Signs.NONE);
     }
-    plain = isPlain ? String.join(" ", phrase.stream().map(Token::text).toList()) : null;
+    String plain = isPlain ? String.join(" ", phrase.stream().map(Token::text).toList()) : null;
+    return spellings[0][0].isEmpty() ? null : new PhraseOutline(spellings, joinsNext, plain);
   }
 
-  /** Null for a phrase with a sign, or with halves that a text may inflect as one word. */
-  static @Nullable PhraseOutline of(List<Token> phrase) {
-    for (Token token : phrase) {
-      if (token.seam().isOneMark() || (token.kind() != Kind.LETTERS && token.kind() != Kind.NUMBER)) {
-        return null;
+  private static boolean mayBeOneWord(Token left, Token right) {
+    return right.seam().isOneMark() || Compounds.areParts(left.text(), right.singular());
+  }
+
+  /** Those of a word by itself, and as the end of one with those before it. */
+  private static Set<String> spellingsOf(List<Token> phrase, int last, boolean[] joinsNext) {
+    Set<String> all = new LinkedHashSet<>(List.of(phrase.get(last).text()));
+    String before = "";
+    for (int first = last; ; before = phrase.get(--first).text() + before) {
+      for (String spelling : Plurals.spellings(Plurals.fold(before + phrase.get(last).text()))) {
+        if (!spelling.startsWith(before)) {
+          return Set.of();
+        }
+        all.add(spelling.substring(before.length()));
+        all.add(spelling.substring(before.length()) + "s"); // A possessive.
+      }
+      if (first == 0 || !joinsNext[first - 1]) {
+        return all;
       }
     }
-    PhraseOutline outline = new PhraseOutline(phrase);
-    return outline.starts[0].isEmpty() ? null : outline;
+  }
+
+  private static String withoutMarks(String word) {
+    StringBuilder kept = new StringBuilder();
+    word.chars().filter(c -> counts((char) c)).forEach(kept::appendCodePoint);
+    return kept.toString();
   }
 
   /** {@code CERTAIN}, or {@code ABSENT} if it is there by a guess at most, or null for neither. */
   @Nullable Presence in(String text) {
     Presence found = Presence.ABSENT;
-    char first = starts[0].charAt(0);
+    // No plural changes a first letter.
+    char first = spellings[0][0].charAt(0);
     char capital = Ascii.isLetter(first) ? Character.toUpperCase(first) : first;
     for (int pass = first == capital ? 1 : 0; pass < 2; pass++) {
       char sought = pass == 0 ? capital : first;
       for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + 1)) {
-        if (mayStartAt(text, at)) {
+        if (!isWithinWord(text, at) && ruleOut(0, text, at, MAX_STEPS) < 0) {
           if (isPlainlyAt(text, at)) {
             return Presence.CERTAIN;
           }
@@ -78,36 +106,40 @@ final class PhraseOutline {
     return found;
   }
 
-  private boolean mayStartAt(String text, int at) {
-    // The places at which the next word may begin lie between these.
-    int least = at;
-    int most = at;
-    for (int word = 0; word < starts.length; word++) {
-      int firstEnd = -1;
-      int lastEnd = -1;
-      for (int place = least; place <= most; place = next(text, place) + 1) {
-        int end = endOf(starts[word], text, place);
-        firstEnd = firstEnd < 0 ? end : firstEnd;
-        lastEnd = Math.max(lastEnd, end);
-      }
-      if (firstEnd < 0) {
-        return false;
-      }
-      least = firstEnd;
-      most = lastEnd;
-      for (int left = endings[word]; left > 0 && most < text.length(); left--) {
-        most = next(text, most) + 1;
+  /** Returns the steps that are left, or -1 if the words from one on may be at a place. */
+  private int ruleOut(int word, String text, int at, int steps) {
+    int left = word == spellings.length ? -1 : steps - 1;
+    for (int i = 0; left >= 0 && i < spellings[word].length; i++) {
+      int end = endOf(spellings[word][i], text, at);
+      if (end >= 0 && (joinsNext[word] || !isWithinWord(text, end))) {
+        left = ruleOut(word + 1, text, end, left);
       }
     }
-    return true;
+    return left;
   }
 
-  /** Of a start that the text has from a place on, or -1. */
-  private static int endOf(String start, String text, int from) {
+  /** False far from a space, since the tokenizer cuts a long word anywhere. */
+  private static boolean isWithinWord(String text, int at) {
+    if (at == 0 || at == text.length() || !isLetter(text, at - 1) || !isLetter(text, at)) {
+      return false;
+    }
+    int start = at - 1;
+    while (start > 0 && text.charAt(start) != ' ' && at - start < Tokens.MAX_CHARS / 2) {
+      start--;
+    }
+    return start == 0 || text.charAt(start) == ' ';
+  }
+
+  private static boolean isLetter(String text, int at) {
+    return Ascii.isLetter(small(text.charAt(at)));
+  }
+
+  /** Of a spelling that the text has from a place on, or -1. */
+  private static int endOf(String spelling, String text, int from) {
     int at = from;
-    for (int i = 0; i < start.length(); i++, at++) {
+    for (int i = 0; i < spelling.length(); i++, at++) {
       at = next(text, at);
-      if (at >= text.length() || small(text.charAt(at)) != start.charAt(i)) {
+      if (at == text.length() || small(text.charAt(at)) != spelling.charAt(i)) {
         return -1;
       }
     }

@@ -25,7 +25,13 @@ final class PhraseWindows {
   private final int reach;
 
   PhraseWindows(List<Token> phrase) {
-    anchor = phrase.getFirst().commonStart().replace(".", "");
+    String common = phrase.getFirst().text();
+    for (String spelling : Plurals.spellings(phrase.getFirst().singular())) {
+      while (!spelling.startsWith(common)) {
+        common = common.substring(0, common.length() - 1);
+      }
+    }
+    anchor = common.replace(".", "");
     reach = phrase.stream().mapToInt(token -> token.text().length() + LONGEST_ENDING).sum() + 1;
   }
 

@@ -26,21 +26,27 @@ final class QueryStarts {
 
   static List<Alternative> of(QueryText query) {
     QueryStarts all = new QueryStarts(query);
+    if (!Folding.isAscii(query.written) || Ascii.hasDigit(query.written)) {
+      all.addNumbers();
+    }
+    all.addJoins();
+    all.addSize();
+    return all.starts;
+  }
+
+  private void addNumbers() {
     String typed = Folding.keepingAccents(query.written);
     Matcher number = HALF_GROUPED.matcher(typed);
     if (number.find()) {
       String sides = sidesBefore(typed, number.start());
-      all.add(
+      add(
           sides + number.group(),
           query.analysis.fold(sides) + number.group().replace(number.group(1), ""));
     }
     Matcher fraction = HALF_FRACTION.matcher(typed);
     if (fraction.find()) {
-      all.add(fraction.group(), fraction.group());
+      add(fraction.group(), fraction.group());
     }
-    all.addJoins();
-    all.addSize();
-    return all.starts;
   }
 
   /** The "1,000x" of "1,000x2,0", which is of one word with the number. Else empty. */

@@ -52,7 +52,7 @@ final class RuleWords {
           && longer >= -edits
           && (asStart
               || (longer <= edits && Integer.bitCount((int) outlines[i] & ~letters) <= edits))
-          && distance(typed, spellings.get(i), asStart) <= edits) {
+          && isWithin(edits, typed, spellings.get(i), asStart)) {
         found.add(Plurals.fold(spellings.get(i)));
       }
     }
@@ -67,28 +67,31 @@ final class RuleWords {
     return letters;
   }
 
-  /** The optimal string alignment distance to a word, or to the nearest of its starts. */
-  private static int distance(String typed, String word, boolean toStart) {
-    int width = typed.length() + 1;
-    int[] table = new int[width * (word.length() + 1)];
-    int least = typed.length();
-    for (int i = 0, at = 0; i <= word.length(); i++) {
-      for (int j = 0; j < width; j++, at++) {
-        if (i == 0 || j == 0) {
-          table[at] = i + j;
-          continue;
-        }
-        int changed = table[at - width - 1] + (word.charAt(i - 1) == typed.charAt(j - 1) ? 0 : 1);
-        table[at] = Math.min(changed, Math.min(table[at - 1], table[at - width]) + 1);
-        if (i > 1
-            && j > 1
-            && word.charAt(i - 1) == typed.charAt(j - 2)
-            && word.charAt(i - 2) == typed.charAt(j - 1)) {
-          table[at] = Math.min(table[at], table[at - 2 * width - 2] + 1);
-        }
-      }
-      least = Math.min(least, table[at - 1]);
+  /** By the optimal string alignment distance to a word, or to the nearest of its starts. */
+  private static boolean isWithin(int edits, String typed, String word, boolean toStart) {
+    return isWithin(edits, typed, 0, word, 0, toStart);
+  }
+
+  /** The same for what follows a place in each. Each of the few edits has four forms. */
+  private static boolean isWithin(
+      int edits, String typed, int from, String word, int wordFrom, boolean toStart) {
+    int i = from;
+    int j = wordFrom;
+    while (i < typed.length() && j < word.length() && typed.charAt(i) == word.charAt(j)) {
+      i++;
+      j++;
     }
-    return toStart ? least : table[table.length - 1];
+    if (i == typed.length() || j == word.length()) {
+      return typed.length() - i + (toStart ? 0 : word.length() - j) <= edits;
+    }
+    return edits > 0
+        && (isWithin(edits - 1, typed, i + 1, word, j + 1, toStart)
+            || isWithin(edits - 1, typed, i + 1, word, j, toStart)
+            || isWithin(edits - 1, typed, i, word, j + 1, toStart)
+            || (i + 1 < typed.length()
+                && j + 1 < word.length()
+                && typed.charAt(i) == word.charAt(j + 1)
+                && typed.charAt(i + 1) == word.charAt(j)
+                && isWithin(edits - 1, typed, i + 2, word, j + 2, toStart)));
   }
 }

@@ -217,7 +217,17 @@ public final class Synonyms {
     for (String word : meant) {
       context.check();
       List<TypedWord> words = with(query.typed(), place, word);
-      addAsWritten(words, unfinished && endOf(words) == query.words().size(), over, over);
+      SynonymTable.Reader rules = table().reader();
+      forEachRun(
+          words,
+          run -> {
+            if (run.getFirst().place() <= place && place < endOf(run)) {
+              add(rules.of(run), run, found);
+            }
+          });
+      if (unfinished && endOf(words) == query.words().size()) {
+        addCompletions(words, over);
+      }
     }
   }
 
@@ -300,7 +310,7 @@ public final class Synonyms {
 
   private static void add(Set<String> synonyms, List<TypedWord> run, Consumer<Synonym> found) {
     int from = run.getFirst().place();
-    if (from < endOf(run)) {
+    if (from < endOf(run) && !synonyms.isEmpty()) {
       synonyms.forEach(synonym -> found.accept(new Synonym(from, endOf(run), synonym, "")));
     }
   }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -217,6 +218,36 @@ public record TextPattern(
   }
 
   private boolean hasWords(List<Value> values) {
+    Boolean isFound = guessedAt == null ? hasWordsByStretches(values) : null;
+    return isFound == null ? hasIndexedWords(values) : isFound;
+  }
+
+  /** Null if only indexing the values can tell, since that may not give all that is found here. */
+  private @Nullable Boolean hasWordsByStretches(List<Value> values) {
+    SoughtWords sought = new SoughtWords();
+    words.forEach(word -> word.forEach(spelling -> spelling.forEach(sought::add)));
+    Set<String> possible = new HashSet<>();
+    Set<String> sure = new HashSet<>();
+    for (Value value : values) {
+      StretchTracer.Finds finds =
+          (word, from, to) -> {
+            possible.add(word);
+            // The allowance never ends for a word as it is written, or for a stem but a German one.
+            if (Language.isStem(word)
+                ? value.language != Language.GERMAN
+                : Plurals.fold(value.text.substring(from, to).toLowerCase(Locale.ROOT)).equals(word)) {
+              sure.add(word);
+            }
+          };
+      if (!Ascii.isShownAsItIs(value.text)
+          || !StretchTracer.find(value.text, value.language, analysis, sought, finds)) {
+        return null;
+      }
+    }
+    return areAmong(sure, _ -> false) ? Boolean.TRUE : areAmong(possible, _ -> false) ? null : Boolean.FALSE;
+  }
+
+  private boolean hasIndexedWords(List<Value> values) {
     Set<String> held = new HashSet<>();
     for (Value value : values) {
       analysis.indexWordsDespiteFaults(
@@ -224,6 +255,10 @@ public record TextPattern(
     }
     Predicate<String> isGuessed =
         guessedAt == null ? _ -> false : WordGuesses.areHeld(guessedAt, analysis, held);
+    return areAmong(held, isGuessed);
+  }
+
+  private boolean areAmong(Set<String> held, Predicate<String> isGuessed) {
     return !words.isEmpty()
         && words.stream()
             .allMatch(

@@ -89,17 +89,6 @@ record Token(String text, Kind kind, Seam seam, Signs signs) {
     return Plurals.fold(kind == Kind.POSSESSIVE ? text.substring(0, text.length() - 1) : text);
   }
 
-  /** What all its spellings start with. */
-  String commonStart() {
-    String common = text;
-    for (String spelling : Plurals.spellings(singular())) {
-      while (!spelling.startsWith(common)) {
-        common = common.substring(0, common.length() - 1);
-      }
-    }
-    return common;
-  }
-
   /** No plural changes a first letter, which saves folding most tokens. */
   boolean isSameWordAs(Token other) {
     if (text.charAt(0) != other.text.charAt(0)) {

@@ -19,12 +19,14 @@ class PhraseOutlineTest {
               man men men's mens Mens' woman women wo-men
               battery batteries batter-ies batter
               child children children's childrens
-              wifi Wi-Fi wi fi
+              wifi Wi-Fi wi fi wifis wifis's t-shirts tshirt t shirt
               book shelf shelves bookshelf bookshelves
+              spider man men spidermen spiderman's %s
               a b ab m h s x
               0 5 .5 0.5 5.0 1,000 1000 1.2.345 12345 1/2 16gb
               grün gruen grun café cafe стол 防水\
               """
+                  .formatted("x".repeat(Tokens.MAX_CHARS) + "spider")
                   .split("\n", -1))
           .stream()
           .map(line -> List.of(line.split(" ", -1)))
@@ -70,6 +72,7 @@ class PhraseOutlineTest {
     assertThat(outline.in("Green jacket in army style, green")).isEqualTo(Presence.ABSENT);
     assertThat(outline.in("Jacket (Army Green, XL)")).isEqualTo(Presence.CERTAIN);
     assertThat(outline.in("Armies-green")).isNull();
+    assertThat(outline.in("Barmy green, army greenery, army a green")).isEqualTo(Presence.ABSENT);
   }
 
   private String join(List<String> words, int oddOneIn) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
 import tessera.index.search.fuzzy.SoughtTerms.Sought;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.UnionPostings;
@@ -116,9 +117,16 @@ final class WordForms {
 
   /** Where to add forms that may have to be in the headline, if the schema has one. */
   WordForms confined(boolean toHeadline) {
-    return toHeadline && view.schema().fields().stream().anyMatch(Field::headline)
-        ? inHeadline()
-        : this;
+    return toHeadline && hasHeadline(view.schema()) ? inHeadline() : this;
+  }
+
+  private static boolean hasHeadline(Schema schema) {
+    for (Field field : schema.fields()) {
+      if (field.headline()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Takes the words of a synonym. */
