@@ -20,7 +20,7 @@ final class EscapedHtml {
 
   /** Takes and gives UTF-8. */
   static BytesRef read(BytesRef text) {
-    if (!Markup.has(text, '&')) {
+    if (!Markup.has(text, '&') || !Markup.has(text, ';')) {
       return text;
     }
     String written = text.utf8ToString();

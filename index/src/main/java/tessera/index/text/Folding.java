@@ -37,6 +37,7 @@ final class Folding {
   private static final UnicodeSet FRACTIONS = new UnicodeSet("[:dt=fraction:]").freeze();
   private static final UnicodeSet SKIN_TONES = new UnicodeSet("[:Emoji_Modifier:]").freeze();
 
+  private static final UnicodeSet OF_UMLAUTS = new UnicodeSet("[äöüÄÖÜ\\u0308\\u0344]").freeze();
   private static final Pattern UMLAUT = Pattern.compile("[äöüÄÖÜ]|[aouAOU][\\u0308\\u0344]");
   private static final Pattern NUMBER = Pattern.compile("\\d(?:[.,]?\\d)++");
   private static final Pattern ENGLISH = Pattern.compile("[1-9]\\d{0,2}(?:,\\d{3})++(?:\\.\\d+)?");
@@ -89,7 +90,7 @@ final class Folding {
 
   /** The text as typed on a keyboard without ä, ö and ü, if it has any. */
   static Optional<String> withUmlautsSpeltOut(String text) {
-    if (isAscii(text)) {
+    if (isAscii(text) || OF_UMLAUTS.containsNone(text)) {
       return Optional.empty();
     }
     // Nothing else may change, or one umlaut would alter the words of the whole text.

@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import com.ibm.icu.text.UnicodeSet;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -41,6 +42,9 @@ enum NumberSign {
           "(?<![\\p{L}\\p{N}])(?:([˗⁻]|%s)|[˖⁺]|%s)(?=[.,]?\\d)"
               .formatted(RaisedMarks.raised('-'), RaisedMarks.raised('+')));
 
+  /** Whatever {@link #lowered} changes has one of these. */
+  private static final UnicodeSet LOWERED = new UnicodeSet("[˗⁻˖⁺－＋¼-¾⅐-⅞]").freeze();
+
   private static final Pattern SIGNED_FRACTION =
       Pattern.compile("(?<=[\\p{Pd}+±−])(?<![\\p{L}\\p{N}].)[¼-¾⅐-⅞]");
 
@@ -59,7 +63,7 @@ enum NumberSign {
    * parted from it by the space that folding adds.
    */
   static String lowered(String text) {
-    if (Folding.isAscii(text)) {
+    if (Folding.isAscii(text) || LOWERED.containsNone(text)) {
       return text;
     }
     String lowered = RAISED.matcher(text).replaceAll(sign -> sign.group(1) == null ? "+" : "-");

@@ -71,7 +71,10 @@ final class Numbers {
 
   /** Nor is one after a hyphen, a comma, a sign or the x of a size. */
   static String withZeroBeforeAnyPoint(String folded) {
-    return precedesDigit(folded, '.') ? ANY_BARE_POINT.matcher(folded).replaceAll("0.") : folded;
+    boolean hasBarePoint =
+        hasWhere(
+            folded, '.', at -> Ascii.isDigitAt(folded, at + 1) && !Ascii.isDigitAt(folded, at - 1));
+    return hasBarePoint ? ANY_BARE_POINT.matcher(folded).replaceAll("0.") : folded;
   }
 
   /** The whole text, once for each rule that changes it. */

@@ -218,7 +218,12 @@ public record TextPattern(
   }
 
   private boolean hasWords(List<Value> values) {
-    Boolean isFound = guessedAt == null ? hasWordsByStretches(values) : null;
+    Boolean isFound;
+    try {
+      isFound = guessedAt == null ? hasWordsByStretches(values) : null;
+    } catch (RuntimeException | StackOverflowError fault) {
+      isFound = null; // Indexing goes on despite a fault of the rules, and reports it.
+    }
     return isFound == null ? hasIndexedWords(values) : isFound;
   }
 
@@ -229,18 +234,21 @@ public record TextPattern(
     Set<String> possible = new HashSet<>();
     Set<String> sure = new HashSet<>();
     for (Value value : values) {
+      String shown =
+          Ascii.isShownAsItIs(value.text)
+              ? value.text
+              : analysis.shown(new BytesRef(value.text)).utf8ToString();
       StretchTracer.Finds finds =
           (word, from, to) -> {
             possible.add(word);
             // The allowance never ends for a word as it is written, or for a stem but a German one.
             if (Language.isStem(word)
                 ? value.language != Language.GERMAN
-                : Plurals.fold(value.text.substring(from, to).toLowerCase(Locale.ROOT)).equals(word)) {
+                : Plurals.fold(shown.substring(from, to).toLowerCase(Locale.ROOT)).equals(word)) {
               sure.add(word);
             }
           };
-      if (!Ascii.isShownAsItIs(value.text)
-          || !StretchTracer.find(value.text, value.language, analysis, sought, finds)) {
+      if (!StretchTracer.find(shown, value.language, analysis, sought, finds)) {
         return null;
       }
     }

@@ -101,9 +101,13 @@ public final class Tokens {
 
   /** Call it before folding, which makes all spaces alike. */
   static String withGroupsMarked(String shown) {
-    return shown.indexOf('\'') < 0 && Folding.isAscii(shown)
-        ? shown
-        : GROUP_SEPARATOR.matcher(shown).replaceAll(GROUP_MARK);
+    for (int at = 1; at < shown.length(); at++) {
+      char c = shown.charAt(at);
+      if ((c == '\'' || c >= 0x80) && Ascii.isDigit(shown.charAt(at - 1))) {
+        return GROUP_SEPARATOR.matcher(shown).replaceAll(GROUP_MARK);
+      }
+    }
+    return shown;
   }
 
   static List<Token> ofFolded(String folded) {

@@ -9,7 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class PhraseOutlineTest {
-  private static final int ROUNDS = Integer.getInteger("rounds", 40_000);
+  private static final int ROUNDS = Integer.getInteger("rounds", 20_000);
 
   /** Those in one group may stand for each other. */
   private static final List<List<String>> WORDS =

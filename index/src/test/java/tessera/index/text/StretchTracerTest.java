@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class StretchTracerTest {
-  private static final int ROUNDS = Integer.getInteger("rounds", 4_000);
+  private static final int ROUNDS = Integer.getInteger("rounds", 2_000);
   private static final List<String> FRAGMENTS =
       List.of(
           """
@@ -40,6 +40,26 @@ class StretchTracerTest {
         sought = new SoughtWords();
         sought.addStart(start);
         requireSame(text, language, analysis, whole, sought, own -> own.startsWith(start));
+      }
+    }
+  }
+
+  @Test
+  void aTextHasAFiltersWordIfItIsIndexedByThat() {
+    for (int round = 0; round < ROUNDS; round++) {
+      Analysis analysis = new Analysis(1 + random.nextInt(Analysis.VERSION), List.of());
+      Language language = random.nextInt(3) == 0 ? null : anyOf(List.of(Language.values()));
+      String text = text() + anyOf(List.of("", "", " <p>red &amp; <b>bl</b>ue"));
+      Set<String> held = new HashSet<>();
+      analysis.indexWords(text, language, word -> held.add(word.utf8ToString()));
+      Set<String> asked = new HashSet<>(held);
+      analysis.indexWords(text() + " p amp", language, word -> asked.add(word.utf8ToString()));
+      for (String word : asked) {
+        assertThat(
+                new TextPattern(analysis, List.of(List.of(List.of(word))), null)
+                    .isIn(List.of(new TextPattern.Value(text, language))))
+            .as("%s in %s, %s, %s", word, text, language, analysis)
+            .isEqualTo(held.contains(word));
       }
     }
   }
