@@ -7,7 +7,9 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a listing's text through the rules of {@link Analysis}, and spares them its plain words. */
+/**
+ * Takes a listing's text through the rules of {@link Analysis}, and spares them its plain words.
+ */
 final class AnalysisFastPath extends Stretches {
   /** The same text, if it is traced. */
   private final @Nullable TextPassage traced;

@@ -97,7 +97,8 @@ public final class Plurals {
   private static Map<String, Set<String>> otherOpenings() {
     Map<String, Set<String>> others = new HashMap<>();
     for (String word :
-        Stream.concat(EXCEPTIONS.keySet().stream(), ENDINGS.stream().map(Ending::plural)).toList()) {
+        Stream.concat(EXCEPTIONS.keySet().stream(), ENDINGS.stream().map(Ending::plural))
+            .toList()) {
       String opening = openingOf(fold(word));
       for (int length = 1; length <= opening.length(); length++) {
         if (!word.startsWith(opening.substring(0, length))) {

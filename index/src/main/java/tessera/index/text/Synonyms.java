@@ -129,7 +129,8 @@ public final class Synonyms {
     List<List<String>> usual = new ArrayList<>(words.size());
     for (QueryWord word : words) {
       context.check();
-      usual.add(word.maxTypos() == 0 ? List.of() : table().words.near(word, word.maxTypos(), false));
+      usual.add(
+          word.maxTypos() == 0 ? List.of() : table().words.near(word, word.maxTypos(), false));
     }
     Consumer<Synonym> always = synonym -> found.accept(synonym, ANY_CATALOGUE);
     addOfAll(query, usual, always, context);

@@ -252,7 +252,9 @@ public record TextPattern(
         return null;
       }
     }
-    return areAmong(sure, _ -> false) ? Boolean.TRUE : areAmong(possible, _ -> false) ? null : Boolean.FALSE;
+    return areAmong(sure, _ -> false)
+        ? Boolean.TRUE
+        : areAmong(possible, _ -> false) ? null : Boolean.FALSE;
   }
 
   private boolean hasIndexedWords(List<Value> values) {

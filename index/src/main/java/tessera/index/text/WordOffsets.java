@@ -44,7 +44,8 @@ public final class WordOffsets {
                 analysis.readsEscapedHtml() ? EscapedHtml.read(whole, TextPassage.of(text)) : whole,
                 analysis.readsRaisedMarks())
             : whole;
-    isWhole = sought == null || !StretchTracer.find(shown.text, language, analysis, sought, this::add);
+    isWhole =
+        sought == null || !StretchTracer.find(shown.text, language, analysis, sought, this::add);
     if (isWhole) {
       analysis.traceWords(
           TextPassage.traced(shown.text, (from, to) -> current = new Span(from, to)),

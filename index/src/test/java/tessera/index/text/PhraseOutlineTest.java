@@ -77,7 +77,8 @@ class PhraseOutlineTest {
 
   private String join(List<String> words, int oddOneIn) {
     StringBuilder text = new StringBuilder();
-    words.forEach(word -> text.append(word).append(random.nextInt(oddOneIn) == 0 ? anyOf(GAPS) : " "));
+    words.forEach(
+        word -> text.append(word).append(random.nextInt(oddOneIn) == 0 ? anyOf(GAPS) : " "));
     return random.nextBoolean() ? text.toString() : text.toString().strip();
   }
 
