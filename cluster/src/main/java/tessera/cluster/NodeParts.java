@@ -1,21 +1,22 @@
 package tessera.cluster;
 
+import tessera.cluster.health.HealthPolicy;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tessera.cluster.admin.AdminRequests;
-import tessera.cluster.admin.LinkHandovers;
+
 import tessera.cluster.api.Service;
 import tessera.cluster.backup.BackupRouter;
 import tessera.cluster.backup.BackupSessions;
 import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.Environment;
 import tessera.cluster.env.HeartbeatMessage.AskLatest;
-import tessera.cluster.env.LinkCongestion;
+
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.NodePoller;
-import tessera.cluster.env.StallMeter;
+
 import tessera.cluster.env.StatusMessage.AskNodeReport;
 import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.fresh.CommonSeq;
@@ -24,7 +25,7 @@ import tessera.cluster.fresh.LatestTokenQueries;
 import tessera.cluster.gather.Gatherer;
 import tessera.cluster.primary.Primary;
 import tessera.cluster.read.SnapshotSelector;
-import tessera.cluster.replica.Readiness;
+
 import tessera.cluster.replication.BlobFetcher;
 import tessera.cluster.replication.Children;
 import tessera.cluster.replication.FileService;
@@ -64,8 +65,7 @@ final class NodeParts {
   final StatusCollector statusCollector;
   final AdminRequests admin;
   final Service service;
-  private final LinkHandovers linkHandovers;
-  private final Readiness readiness;
+  
   private final LocalNode self;
   private final Supplier<RoleState> roleState;
 
@@ -82,8 +82,7 @@ final class NodeParts {
     var commonSeq = new CommonSeq(self, freshness);
     LatestTokenQueries latest = new LatestTokenQueries(self, this::askLatest);
     NodePoller poller = new NodePoller(self, this::nodeReport);
-    var congestion = new LinkCongestion(self);
-    readiness = new Readiness(self, freshness, commonSeq, poller, congestion, TICK);
+    var health = new HealthPolicy(self, freshness, commonSeq, poller, TICK);
     var coordination = new CoordinatorClient(self, environment.coordinator(), poller);
     context =
         new NodeContext(
@@ -92,20 +91,19 @@ final class NodeParts {
             coordination,
             new LogFallback(self, coordination, poller, transitions),
             poller,
-            congestion,
-            new StallMeter(self),
+            health,
             freshness,
             commonSeq,
             latest,
             new Children(
-                self, freshness, commonSeq, roleState::get, readiness::condition, onDamage),
+                self, freshness, commonSeq, roleState::get, health::condition, onDamage),
             new RecordAssembler(self),
             new BlobFetcher(self, self.store().blobs(), roleState::get),
             new GroupAgreement(self, coordination, freshness, roleState));
-    reporter = new NodeReporter(context, readiness, roleState);
+    reporter = new NodeReporter(context, roleState);
     files = new FileService(self);
     reads = new SnapshotSelector(self, commonSeq, latest);
-    gatherer = new Gatherer(context, environment.asks(), reads, readiness::takesAsks);
+    gatherer = new Gatherer(context, environment.asks(), reads, health::takesAsks);
     backups = new BackupRouter(self, new BackupSessions(self, reads), poller);
     admission =
         new WriteAdmission(
@@ -123,28 +121,28 @@ final class NodeParts {
             context.children(),
             () -> ClusterSurvey.entry(self.member(), nodeReport(new AskNodeReport(0))));
     admin = new AdminRequests(context, statusCollector, roleState);
-    linkHandovers = new LinkHandovers(self, poller);
+    
     service =
         new NodeService(
-            context, roleState, reads, gatherer, writes, readiness, admin, backups, onDamage);
+            context, roleState, reads, gatherer, writes, admin, backups, onDamage);
   }
 
   /** Call it once in each {@link #TICK}. */
   void tick() {
     Store store = self.store();
-    context.stalls().tick(TICK);
+    
     context.coordination().tick(!context.freshness().isServing());
     if (store.identity().clusterId() != 0) {
       store.config().ifPresent(config -> self.canRead(config.formats()));
       context.freshness().update();
       gatherer.tick();
-      readiness.tick(
+      context.health().tick(
           roleState.get().leads() || roleState.get() instanceof Inactive
               ? 0
               : roleState.get().path().size() - 1);
       self.directory().tick();
       self.reachability().tick();
-      linkHandovers.tick();
+      
       context.children().tick();
       context.assembler().tick();
       context.latest().tick();

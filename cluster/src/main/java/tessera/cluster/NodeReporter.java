@@ -11,7 +11,7 @@ import tessera.cluster.env.StatusMessage.AskNodeReport;
 import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.env.TakeoverMessage.LogEnd;
 import tessera.cluster.group.Member;
-import tessera.cluster.replica.Readiness;
+
 import tessera.cluster.replica.Repairing;
 import tessera.cluster.role.Inactive;
 import tessera.cluster.role.NodeContext;
@@ -25,14 +25,14 @@ final class NodeReporter {
   private final NodeContext context;
   private final LocalNode self;
   private final Store store;
-  private final Readiness readiness;
+  
   private final Supplier<RoleState> roleState;
 
-  NodeReporter(NodeContext context, Readiness readiness, Supplier<RoleState> roleState) {
+  NodeReporter(NodeContext context, Supplier<RoleState> roleState) {
     this.context = context;
     this.self = context.self();
     this.store = self.store();
-    this.readiness = readiness;
+    
     this.roleState = roleState;
   }
 
@@ -63,12 +63,12 @@ final class NodeReporter {
         roleState.get().parent().map(Member::name).orElse(null),
         trouble,
         self.reads(),
-        readiness.health(
+        context.health().report(Boolean.TRUE.equals(ask.comparing()),
             roleState.get().hardship().orElse(null),
             misplacement().or(self.reachability()::trouble).or(this::doubtedCopies).orElse(null)),
         end.beforeOpening(),
         store.disk().isUnderQuota() ? true : null,
-        context.stalls().meanWaitMillis(),
+        context.health().meanWaitMillis(),
         store.identity().unloggedAncestor().orElse(null),
         store.identity().proposedRevision() == 0 ? null : store.identity().proposedRevision(),
         unheard(),

@@ -18,7 +18,7 @@ import tessera.cluster.api.ServerHealth;
 import tessera.cluster.api.Service;
 import tessera.cluster.gather.Gatherer;
 import tessera.cluster.read.SnapshotSelector;
-import tessera.cluster.replica.Readiness;
+
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.cluster.write.WriteForwarder;
@@ -36,7 +36,7 @@ record NodeService(
     SnapshotSelector reads,
     Gatherer gatherer,
     WriteForwarder writes,
-    Readiness readiness,
+    
     AdminRequests admin,
     BackupService backups,
     Consumer<CorruptDataException> onDamage)
@@ -90,12 +90,12 @@ record NodeService(
 
   @Override
   public void watch(ServerHealth serverHealth) {
-    readiness.watch(serverHealth);
+    context.health().watch(serverHealth);
   }
 
   @Override
   public Optional<String> unready() {
-    return readiness.unready();
+    return context.health().unready();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tessera.store;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -24,6 +25,11 @@ public final class DiskHealth {
   /** For how long the oldest sync that is under way has taken, or zero. */
   public Duration syncingFor() {
     return context.jobs().syncingFor().orElse(Duration.ZERO);
+  }
+
+  /** The longest sync that has ended since the last call or is under way, if there is one. */
+  public OptionalLong takeLongestSyncNanos() {
+    return context.jobs().takeLongestSyncNanos();
   }
 
   /** Whether a sync has been under way for this long. */

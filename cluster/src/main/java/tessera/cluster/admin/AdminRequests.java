@@ -1,7 +1,10 @@
 package tessera.cluster.admin;
 
+import tessera.cluster.env.StatusMessage.NodeReport;
+import java.util.Map;
+import tessera.cluster.health.HealthPolicy;
 import java.time.Duration;
-import java.util.Comparator;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -95,7 +98,7 @@ public final class AdminRequests {
               status -> self.send(from, new AdminMessage.GroupAnswer(id, status, null, "")));
       case AdminMessage.AskHandOver ask -> {
         if (self.name().equals(ask.successor())) {
-          keepRoleHere();
+ context.health().keepRoleDespiteDistance();
         }
         handOver(ask.successor(), ask.epoch(), requests.answering(from, ask.id()));
       }
@@ -244,8 +247,8 @@ public final class AdminRequests {
   /** A leader in a far zone hands the role back, unless it is asked to hand over to itself. */
   private void keepRoleAt(String leader) {
     if (leader.equals(self.name())) {
-      keepRoleHere();
-      return;
+      context.health().keepRoleDespiteDistance();
+ return;
     }
     Stream.concat(self.others(), self.directory().allMembers().stream())
         .filter(node -> node.name().equals(leader))
@@ -255,11 +258,7 @@ public final class AdminRequests {
                 self.send(node, new AdminMessage.AskHandOver(self.nextId(), leader, Epoch.NONE)));
   }
 
-  private void keepRoleHere() {
-    if (roleState.get().leads() && self.isFar(self.member())) {
-      self.setFarZones(List.of());
-    }
-  }
+  
 
   private void handOverThrough(
       GroupRequests.Surveyed group,
@@ -283,7 +282,7 @@ public final class AdminRequests {
                 .workingPrimary(nodeReports)
                 .filter(_ -> self.epoch().equals(asked))
                 .ifPresentOrElse(
-                    primary -> handOverFrom(primary, name, result),
+                    primary -> handOverFrom(primary, name, nodeReports, result),
                     () ->
                         result.completeExceptionally(
                             Code.UNAVAILABLE.because(
@@ -292,12 +291,12 @@ public final class AdminRequests {
   }
 
   private void handOverFrom(
-      Member primary, @Nullable String name, CompletableFuture<String> result) {
+      Member primary, @Nullable String name, Map<Member, NodeReport> nodeReports, CompletableFuture<String> result) {
     List<Member> standbys = self.roster().standbys();
     Optional<Member> successor =
         standbys.stream()
             .filter(standby -> name == null || standby.name().equals(name))
-            .min(Comparator.comparing(self::isFar));
+            .min(HealthPolicy.bestSuccessorFirst(self, nodeReports));
     if (primary.name().equals(name)) {
       result.complete(name);
     } else if (successor.isEmpty()) {

@@ -1,10 +1,11 @@
 package tessera.cluster.admin;
 
+import tessera.cluster.health.HealthPolicy;
 import java.time.Duration;
-import java.util.Comparator;
+
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -82,11 +83,7 @@ public final class GracefulShutdown {
     self.roster().standbys().stream()
         .filter(
             standby -> staying.size() >= 2 && staying.contains(standby) && roleState.get().leads())
-        .min(
-            Comparator.comparing(
-                    (Member standby) ->
-                        Objects.requireNonNull(nodeReports.get(standby)).shortOfDisk())
-                .thenComparing(self::isFar))
+        .min(HealthPolicy.bestSuccessorFirst(self, nodeReports))
         .ifPresent(successor -> roleState.get().onMessage(self.member(), new HandOver(successor)));
     self.loop().schedule(BETWEEN_POLLS, this::step);
   }

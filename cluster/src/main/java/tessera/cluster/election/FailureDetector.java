@@ -1,5 +1,6 @@
 package tessera.cluster.election;
 
+import tessera.cluster.health.HealthPolicy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -288,6 +289,8 @@ public final class FailureDetector {
             .thenComparing(entry -> self.roster().lists(entry.getKey().name()))
             .thenComparing(entry -> isInLastPrimarysZone(entry.getKey()))
             .thenComparing(entry -> entry.getKey().name(), Comparator.reverseOrder());
+    // All must rank alike, or each would wait for another, and a node of 0.5.0 ranks without this.
+    boolean mindsHealth = nodeReports.values().stream().allMatch(each -> each.health().pace() != null);
     Optional<Member> fittest =
         nodeReports.entrySet().stream()
             .filter(entry -> entry.getValue().coordinated())
@@ -295,6 +298,7 @@ public final class FailureDetector {
                 Comparator.<Map.Entry<Member, NodeReport>, Boolean>comparing(
                         entry -> !entry.getValue().shortOfDisk())
                     .thenComparing(entry -> isNearMember(entry.getKey()))
+  .thenComparing(entry -> !(mindsHealth && HealthPolicy.isSlow(entry.getValue())))
                     .thenComparing(fitness))
             .map(Map.Entry::getKey);
     LogPosition bestRetainsAfter =

@@ -25,6 +25,7 @@ public sealed interface HeartbeatMessage extends Message {
    * @param settled the offers for which nobody in its subtree need be waited for
    * @param diskBytes from a child of the primary: what its store takes and could still take
    * @param logBytes with that: what its log files take
+   * @param slow true if the child is so much slower than its peers that no write should wait for it
    */
   record SubtreeReport(
       @Nullable LogPosition oldestUsed,
@@ -33,9 +34,9 @@ public sealed interface HeartbeatMessage extends Message {
       List<Blob> held,
       List<Blob> settled,
       @Nullable Long diskBytes,
-      @Nullable Long logBytes) {
+      @Nullable Long logBytes, @Nullable Boolean slow) {
     public static final SubtreeReport EMPTY =
-        new SubtreeReport(null, null, null, List.of(), List.of(), null, null);
+        new SubtreeReport(null, null, null, List.of(), List.of(), null, null, null);
   }
 
   /**

@@ -1,5 +1,6 @@
 package tessera.cluster.env;
 
+import java.util.function.ObjLongConsumer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,8 +19,7 @@ import tessera.cluster.group.Member;
 /** Asks nodes for their reports, and gathers what comes back in time. */
 public final class NodePoller {
   private record Poll(
-      AskNodeReport question,
-      List<Member> asked,
+      AskNodeReport question, long askedNanos, List<Member> asked,
       Predicate<Member> excused,
       Map<Member, NodeReport> nodeReports,
       Runnable onFirstAnswer,
@@ -30,9 +30,16 @@ public final class NodePoller {
   private final Map<Long, Poll> open = new HashMap<>();
   private BiConsumer<Member, NodeReport> observer = (_, _) -> {};
 
-  public NodePoller(LocalNode self, Function<AskNodeReport, NodeReport> own) {
+  private ObjLongConsumer<Member> timer = (_, _) -> {};
+
+ public NodePoller(LocalNode self, Function<AskNodeReport, NodeReport> own) {
     this.self = self;
     this.own = own;
+  }
+
+  /** Tells the timer how many nanoseconds each answer took. */
+  public void time(ObjLongConsumer<Member> next) {
+    timer = next;
   }
 
   /** Shows the observer every node report that a poll gathers. */
@@ -45,20 +52,16 @@ public final class NodePoller {
    * too.
    */
   public void ask(List<Member> nodes, Duration patience, Consumer<Map<Member, NodeReport>> done) {
-    ask(nodes, patience, () -> {}, done);
+    compare(nodes, patience, /* byPace= */ false, () -> {}, done);
   }
 
-  /** The same, for a caller that times its link by the quickest answer. */
-  public void ask(
-      List<Member> nodes,
-      Duration patience,
+  /** The same, for a caller that times its link by the quickest answer, and may need paces. */
+ public void compare(List<Member> nodes, Duration patience, boolean byPace,
       Runnable onFirstAnswer,
       Consumer<Map<Member, NodeReport>> done) {
     open(
         new Poll(
-            new AskNodeReport(self.nextId()),
-            nodes,
-            self::isUnreachable,
+            new AskNodeReport(self.nextId(), null, byPace ? true : null), self.loop().nanos(), nodes, self::isUnreachable,
             new LinkedHashMap<>(),
             onFirstAnswer,
             done),
@@ -74,7 +77,7 @@ public final class NodePoller {
   /** The same, of nodes of any group, which add their rounds. */
   public void askAllForRounds(
       List<Member> nodes, Duration patience, Consumer<Map<Member, NodeReport>> done) {
-    askAll(new AskNodeReport(self.nextId(), true), nodes, patience, done);
+    askAll(new AskNodeReport(self.nextId(), true, null), nodes, patience, done);
   }
 
   private void askAll(
@@ -82,7 +85,7 @@ public final class NodePoller {
       List<Member> nodes,
       Duration patience,
       Consumer<Map<Member, NodeReport>> done) {
-    open(new Poll(question, nodes, _ -> false, new LinkedHashMap<>(), () -> {}, done), patience);
+    open(new Poll(question, self.loop().nanos(), nodes, _ -> false, new LinkedHashMap<>(), () -> {}, done), patience);
   }
 
   private void open(Poll poll, Duration patience) {
@@ -100,7 +103,8 @@ public final class NodePoller {
     if (poll == null) {
       return;
     }
-    if (poll.nodeReports().isEmpty()) {
+    timer.accept(from, self.loop().nanos() - poll.askedNanos());
+ if (poll.nodeReports().isEmpty()) {
       poll.onFirstAnswer().run();
     }
     poll.nodeReports().put(from, nodeReport);

@@ -24,11 +24,15 @@ public sealed interface StatusMessage extends Message {
   @JsonTypeName("Counted")
   record StatusReply(long id, List<ClusterStatus.Entry> nodes) implements StatusMessage {}
 
-  /** Asks a node what it knows, and changes nothing. */
+  /**
+   * Asks a node what it knows, and changes nothing.
+   *
+   * @param comparing whether the asker will go on comparing its pace with this node's
+   */
   @JsonTypeName("Ask")
-  record AskNodeReport(long id, @Nullable Boolean withRounds) implements StatusMessage {
+  record AskNodeReport(long id, @Nullable Boolean withRounds, @Nullable Boolean comparing) implements StatusMessage {
     public AskNodeReport(long id) {
-      this(id, null);
+      this(id, null, null);
     }
   }
 
@@ -41,7 +45,7 @@ public sealed interface StatusMessage extends Message {
    * @param reads the formats that it reads
    * @param beforeOpening where its log ends, less any records that only open a forced epoch.
    * @param underQuota whether it has met a quota
-   * @param meanWaitMillis by its {@link StallMeter}
+   * @param meanWaitMillis its pace, for a leader of 0.5.0
    * @param unloggedAncestor the cluster that it has come from, unless its log names that
    * @param proposedRevision that of the last roster which it has proposed in its epoch, if any
    * @param unheard the nodes to which its link has failed, and standbys that do not answer it
@@ -88,12 +92,15 @@ public sealed interface StatusMessage extends Message {
    * @param unready why it is not ready for shoppers, if so
    * @param hardship what keeps it from doing its role's work, if anything does
    * @param remark what else an operator should know, though the node works
+   * @param pace unless it runs 0.5.0
+   * @param slow true if it is so much slower than its peers that it should not lead
+   * @param gaveWay whether it has lately handed over for being slow
    */
   record Health(
       Condition condition,
       @Nullable String unready,
       @Nullable String hardship,
-      @Nullable String remark) {}
+      @Nullable String remark, @Nullable Pace pace, @Nullable Boolean slow, @Nullable Boolean gaveWay) {}
 
   /**
    * A log that is damaged, or is being replaced.

@@ -1,5 +1,10 @@
 package tessera.cluster.primary;
 
+import static java.util.function.Predicate.not;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.Roster;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.health.HealthPolicy;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -41,6 +46,9 @@ final class FarZoneDetector {
   private static final int FEWEST_SERIES = 2;
   private static final int MOST_SERIES = 4;
   private static final int NODES_PER_ZONE = 4;
+  /** So many nodes make a group whose commits outlast a loss without crossing the distance. */
+  private static final int HOME_NODES = 3;
+
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration BETWEEN_SERIES = Duration.ofMillis(250);
   private static final Duration REMEASURED = Duration.ofSeconds(3);
@@ -70,13 +78,22 @@ final class FarZoneDetector {
 
   private final LocalNode self;
   private final NodePoller poller;
+ private final HealthPolicy health;
   private final IntervalTimer measuring;
   private final Map<String, Zone> zones = new TreeMap<>();
+  
+  /** The last primary's zone, while that may be home though nobody has said so. */
+  private @Nullable String formerZone;
+
   private boolean closed;
 
-  FarZoneDetector(LocalNode self, NodePoller poller) {
-    this.self = self;
-    this.poller = poller;
+  FarZoneDetector(NodeContext context, Roster claim) {
+    this.self = context.self();
+    this.poller = context.poller();
+    this.health = context.health();
+    if (self.farZones().isEmpty() && !claim.forcedIn().equals(claim.epoch())) {
+      formerZone = claim.members().stream().findFirst().map(Member::zone).orElse(null);
+    }
     this.measuring = new IntervalTimer(self, BETWEEN_SERIES);
     // What the last primary found holds until it is measured again, unless the near nodes were
     // given up.
@@ -148,10 +165,27 @@ final class FarZoneDetector {
             .filter(entry -> isFar(entry.getKey(), entry.getValue(), nearestNanos))
             .map(Map.Entry::getKey)
             .toList();
-    if (!far.equals(self.farZones())) {
+    if (isAwayFromHome(far)) {
+      far = self.registry().stream().map(Member::zone).filter(not(far::contains)).distinct().sorted().toList();
+      LOG.info("This primary has taken over away from home; the far zones are {}", far);
+      self.setFarZones(far);
+    } else if (!far.equals(self.farZones())) {
       LOG.info("The zones that are far from the primary are now {}", far);
       self.setFarZones(far);
     }
+  }
+
+  /** A far node may take over before anyone has measured its distance. */
+  private boolean isAwayFromHome(List<String> far) {
+    if (formerZone == null || health.isNamedLeader() || !zones.values().stream().allMatch(Zone::isMeasured)) {
+      return false;
+    }
+    long distant = self.registry().stream().filter(node -> far.contains(node.zone())).count();
+    if (far.contains(formerZone) && self.registry().size() - distant >= HOME_NODES) {
+      formerZone = null;
+      return false;
+    }
+    return far.contains(formerZone) && distant >= HOME_NODES;
   }
 
   private boolean isFar(String name, Zone zone, long nearestNanos) {

@@ -1,5 +1,6 @@
 package tessera.cluster.primary;
 
+import tessera.cluster.health.Leadership;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -76,7 +77,7 @@ public final class Primary implements RoleState {
   private final ChildDiskSpace rooms;
   private final StandbySelector choice;
   private final StandbyBackpressure backpressure;
-  private final PrimaryHealth health;
+  private final CommitMeter commits;
   private final @Nullable ForcedEpoch forcedEpoch;
   private final MergeGate merges;
   private final PinLeases pins;
@@ -108,7 +109,7 @@ public final class Primary implements RoleState {
     this.lease = new PrimaryLease(self.loop());
     this.pins = new PinLeases(self);
     this.vouchLink = new VouchLink(context, pins);
-    this.farZoneDetector = new FarZoneDetector(self, context.poller());
+    this.farZoneDetector = new FarZoneDetector(context, roster);
     this.confirmations = new SentTimes(self.loop());
     this.recordConfirmations = new RecordConfirmations(context, roster.epoch(), this::vouch);
     this.commitReporter = new CommitReporter(self, context.coordination().coordinator());
@@ -127,28 +128,25 @@ public final class Primary implements RoleState {
             claim.record().asFollower(),
             builders,
             this::onAppend);
-    this.voter =
-        writer instanceof PartitionWriter own
-            ? new RoundVoter(self, own, this, context.transitions()::committed)
-            : null;
+    
     this.rooms = new ChildDiskSpace(self, context.children(), writer::wouldFitIn);
     this.choice = new StandbySelector(self, context.children(), rooms, recruits);
     this.formats = new FormatUpgrader(context, writer, survey);
     this.standbys =
         new Standbys(context, roster, store.log().last().position(), lease, new Regrouping());
     this.backpressure = new StandbyBackpressure(self);
-    this.health =
-        new PrimaryHealth(
-            context,
-            writer,
-            standbys,
-            successor -> onMessage(self.member(), new HandOver(successor)));
+    this.commits = new CommitMeter(context, writer, standbys);
+    this.voter =
+        writer instanceof PartitionWriter own
+            ? new RoundVoter(self, own, this, commits, context.transitions()::committed)
+            : null;
     this.merges = new MergeGate(self, context.children(), standbys);
     store.log().sync(this::commit);
-  }
+ context.health().lead(new Leading());
+ }
 
-  @Override
-  public Role role() {
+ @Override
+ public Role role() {
     return isListed() ? Role.PRIMARY : Role.REPLICA;
   }
 
@@ -177,7 +175,7 @@ public final class Primary implements RoleState {
   @Override
   public boolean isMakingHeadway() {
     return context.coordination().isInTouch()
-        && (isListed() ? lease.isHeld() : health.ailment().isEmpty())
+        && (isListed() ? lease.isHeld() : commits.ailment().isEmpty())
         && context.children().all().stream().anyMatch(child -> child.isHeardWithin(UNCONFIRMED));
   }
 
@@ -187,8 +185,7 @@ public final class Primary implements RoleState {
       return Optional.of(
           "cannot commit: neither the coordinators nor all its standbys renew its lease");
     }
-    return health
-        .ailment()
+    return commits.ailment()
         .or(() -> Optional.of("too few standbys answer").filter(_ -> isListed() && lacksStandbys()))
         .map(why -> "cannot commit: " + why)
         .or(() -> Optional.ofNullable(voter).flatMap(RoundVoter::hardship))
@@ -241,7 +238,7 @@ public final class Primary implements RoleState {
     regroup();
     writer.setReachable(
         writer().isPresent() && !self.passed(LATELY, confirmedAt) && !isOutrunningAStandby());
-    health.tick();
+    commits.tick();
     if (forcedEpoch != null) {
       forcedEpoch.tick();
     }
@@ -278,7 +275,7 @@ public final class Primary implements RoleState {
     }
     builders.tick(writer);
     if (voter != null) {
-      voter.tick(countedStandbys());
+      voter.showUncommittedRounds();
     }
     vouchLink.tick();
     commitReporter.tick();
@@ -332,7 +329,7 @@ public final class Primary implements RoleState {
     closed = true;
     standbys.close();
     farZoneDetector.close();
-    health.close();
+    context.health().stopLeading();
     endForcedEpoch();
     writer.close();
   }
@@ -393,7 +390,8 @@ public final class Primary implements RoleState {
     OptionalLong askedNanos = confirmations.sentAtNanos(id);
     List<Member> asked = standbys.possiblyListed();
     if (askedNanos.isPresent()) {
-      lease.confirmed(from, askedNanos.getAsLong(), asked);
+      context.health().links().answerTook(from, confirmations.ageNanos(id).orElse(0));
+ lease.confirmed(from, askedNanos.getAsLong(), asked);
       standbys.confirmedAsOfNanos().ifPresent(asOf -> lease.renewBy(asked, asOf));
       if (asked.contains(from) && standbys.haveConfirmed(askedNanos.getAsLong())) {
         confirmedAt = self.now();
@@ -434,7 +432,7 @@ public final class Primary implements RoleState {
           .forEach(node -> self.send(node, new Invite(self.roster())));
     }
     if (forcedEpoch != null && (forcedEpoch.awaitsOldLease() || forcedEpoch.awaitsOtherGroups())) {
-      health.excuse();
+      commits.excuse();
     } else if (handover == null
         || standbys.isChanging()
         || self.passed(RECORD_LEFT_ALONE, handover.since())) {
@@ -449,9 +447,9 @@ public final class Primary implements RoleState {
         .forEach(writer::logMerge);
   }
 
-  /** Whether writes and merges wait for the slower standby. They never do for a far one. */
+  /** Whether writes and merges wait for the slower standby. They never do for a far or slow one. */
   private boolean mindsStandbys() {
-    return !hasSpareStandby() && standbys.listed().stream().noneMatch(self::isFar);
+    return !hasSpareStandby() && standbys.listed().stream().noneMatch(self::isFar) && countedStandbys().noneMatch(Child::isSlow);
   }
 
   /** A standby that falls behind can then be replaced, which costs less than waiting for it. */
@@ -461,7 +459,7 @@ public final class Primary implements RoleState {
             child ->
                 !standbys.counts(child.member())
                     && !self.isLeaving(child.member())
-                    && !child.isLate()
+                    && !child.isLate() && !child.isSlow()
                     && child.keepsUpWithin(StandbyBackpressure.MOST_BEHIND));
   }
 
@@ -479,6 +477,23 @@ public final class Primary implements RoleState {
     writer.giveUpBuilds();
     if (writer.isDrained() && !standbys.isChanging() && underWay.repeat().isDue()) {
       self.send(underWay.successor(), new TakeOver());
+    }
+  }
+
+  private final class Leading implements Leadership {
+    @Override
+    public List<Member> standbys() {
+      return standbys.listed();
+    }
+
+    @Override
+    public Optional<String> ailment() {
+      return commits.ailment();
+    }
+
+    @Override
+    public void handOver(Member successor) {
+      onMessage(self.member(), new HandOver(successor));
     }
   }
 

@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+
 import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.RoundMessage;
 import tessera.cluster.group.Member;
-import tessera.cluster.replication.Child;
+
 import tessera.index.io.CorruptDataException;
 import tessera.store.manifest.RoundReader;
 import tessera.store.round.CommitPace;
@@ -33,26 +33,23 @@ final class RoundVoter {
   private final PartitionWriter writer;
   private final Primary leader;
   private final Runnable onReadable;
-  private final CommitWatchdog commits;
+  private final CommitMeter commits;
   private long committedRound;
   private long movedAt;
 
-  RoundVoter(LocalNode self, PartitionWriter writer, Primary leader, Runnable onReadable) {
+  RoundVoter(LocalNode self, PartitionWriter writer, Primary leader, CommitMeter commits, Runnable onReadable) {
     this.self = self;
     this.writer = writer;
     this.leader = leader;
     this.onReadable = onReadable;
-    this.commits = new CommitWatchdog(self);
+    this.commits = commits;
     this.movedAt = self.now();
   }
 
-  void tick(Stream<Child> standbys) {
-    commits.tick(standbys);
-    showUncommittedRounds();
-  }
+  
 
   /** Every read needs every partition, so one that cannot commit its rounds still shows them. */
-  private void showUncommittedRounds() {
+  void showUncommittedRounds() {
     long before = committedRound;
     committedRound = self.store().rounds().committed();
     if (committedRound > before || committedRound == writer.loggedRound()) {

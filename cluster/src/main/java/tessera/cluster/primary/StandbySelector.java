@@ -1,5 +1,6 @@
 package tessera.cluster.primary;
 
+import tessera.cluster.env.HeartbeatMessage.SubtreeReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,11 +30,15 @@ final class StandbySelector {
 
   private static final Duration RECRUITMENT = Duration.ofSeconds(2);
 
+  /** A slow node that has gone back down the tree is not called in again for this long. */
+  private static final Duration PASSED_OVER = Duration.ofSeconds(30);
+
   private final LocalNode self;
   private final Children children;
   private final ChildDiskSpace rooms;
   private final Map<Member, Long> keptUpAt = new HashMap<>();
-  private List<Member> recruits;
+  private final Map<Member, Long> slowAt = new HashMap<>();
+ private List<Member> recruits;
   private long recruitedAt;
   private int turn;
 
@@ -51,6 +56,7 @@ final class StandbySelector {
    */
   List<Member> choose(List<Member> listed, List<Member> proposed) {
     rooms.review();
+ noteSlowChildren();
     List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
     LogPosition furthest =
         children.all().stream().map(Child::durable).reduce(LogPosition.START, LogPosition::max);
@@ -78,7 +84,7 @@ final class StandbySelector {
   }
 
   /**
-   * Those with room come first, and then near ones. Every commit set holds the primary, so its zone
+   * Those with room come first, then quick ones, and then near ones. Every commit set holds the primary, so its zone
    * can be lost as long as that has too few standbys to commit. Beyond that they are spread evenly,
    * so that losing another zone holds up as few commits as can be. Of equals, the earlier wins.
    */
@@ -100,7 +106,7 @@ final class StandbySelector {
       Member next =
           Collections.min(
               pool,
-              Comparator.comparing(lacksRoom::test)
+              Comparator.comparing(lacksRoom::test).thenComparing(slowAt::containsKey)
                   .thenComparing(self::isFar)
                   .thenComparing(
                       node ->
@@ -123,6 +129,17 @@ final class StandbySelector {
           useful.isEmpty() ? List.of() : List.of(useful.get(Math.floorMod(turn++, useful.size())));
     }
     return recruits;
+  }
+
+  private void noteSlowChildren() {
+    slowAt.values().removeIf(since -> self.passed(PASSED_OVER, since));
+    for (Child child : children.all()) {
+      if (child.isSlow()) {
+        slowAt.put(child.member(), self.now());
+      } else if (!child.report().equals(SubtreeReport.EMPTY)) {
+        slowAt.remove(child.member());
+      }
+    }
   }
 
   /** Two standbys that are stuck stop the commit point, and so would seem level for ever. */

@@ -250,7 +250,7 @@ public final class Replica implements RoleState {
     Long logBytes = mayStandBy ? capacity.logBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
     Boolean silence = (pin.isPresent() && pins.hasUnansweredSilence()) ? true : null;
-    return new SubtreeReport(pin.orElse(null), read, silence, held, settled, diskBytes, logBytes);
+    return new SubtreeReport(pin.orElse(null), read, silence, held, settled, diskBytes, logBytes, context.health().isSlow() ? true : null);
   }
 
   private void onProbeReply(Member from, ProbeReply probeReply) {
@@ -284,7 +284,7 @@ public final class Replica implements RoleState {
         // link.
         if (probeReply.id() > lastAnswered) {
           lastAnswered = probeReply.id();
-          context.congestion().replyTook(probeAgeNanos.getAsLong());
+          context.health().links().probeReplyTook(from, probeAgeNanos.getAsLong());
         }
         if (!uplink.isCopying() && !context.assembler().isComingAlong()) {
           slowLinks.observe(from, probeReply.lagNanos(), context.freshness().lagNanos());

@@ -147,6 +147,11 @@ public final class Child {
     return lateAt.isPresent() && !self.passed(LATE_FOR, lateAt.getAsLong());
   }
 
+  /** By its own word. */
+  public boolean isSlow() {
+    return Boolean.TRUE.equals(report.slow());
+  }
+
   public boolean isHeardWithin(Duration time) {
     return !self.passed(time, heardAt);
   }

@@ -1,12 +1,13 @@
 package tessera.cluster.role;
 
+import tessera.cluster.health.HealthPolicy;
 import java.util.Collection;
 import java.util.Map;
 import tessera.cluster.env.CoordinatorClient;
-import tessera.cluster.env.LinkCongestion;
+
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.NodePoller;
-import tessera.cluster.env.StallMeter;
+
 import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
@@ -24,8 +25,7 @@ public record NodeContext(
     CoordinatorClient coordination,
     LogFallback fallback,
     NodePoller poller,
-    LinkCongestion congestion,
-    StallMeter stalls,
+    HealthPolicy health,
     Freshness freshness,
     CommonSeq commonSeq,
     LatestTokenQueries latest,

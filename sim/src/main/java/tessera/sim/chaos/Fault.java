@@ -19,6 +19,10 @@ enum Fault {
   /** One kind of job, such as syncing, makes no progress. */
   STALL,
   SLOW_JOBS,
+  /** Other processes hold a machine's cores, or its own work does. */
+  SCARCE_CPU,
+  /** A flush waits, and no work is done on it. */
+  HUNG_FLUSH,
   /** Of one machine, or of all the others of its group. */
   SLOW_SYNCS,
   /** A flush or a draft takes long, as for a large batch, perhaps just as the schema changes. */
@@ -46,6 +50,8 @@ enum Fault {
   /** One kind of message, to or from one node, is lost or held. */
   CENSORSHIP,
   SLOW_LINK,
+  /** A whole zone is far from the others. */
+  FAR_ZONE,
   LOSS,
   REORDERING,
   FALSE_DISCONNECT,

@@ -90,8 +90,7 @@ final class Injector {
           case PAUSE,
               SUSPEND,
               CLOCK_JUMP,
-              STALL,
-              BUSY_WRITER,
+              STALL, SCARCE_CPU, HUNG_FLUSH, BUSY_WRITER,
               STOP,
               HANDOVER,
               NEW_LIMITS,
@@ -121,6 +120,9 @@ final class Injector {
       case STALL -> stall(victim.loop(), dice.pick(List.of(Lane.values())));
       case BUSY_WRITER -> busyWriter(victim);
       case SLOW_JOBS -> slowJobs(victim);
+      case SCARCE_CPU -> takeCores(victim.loop());
+      case HUNG_FLUSH -> hangFlushes(victim.loop());
+      case FAR_ZONE -> moveAwayZoneOf(victim);
       case SLOW_SYNCS -> slowSyncs(victim);
       case FAILED_SYNC -> failSync(victim);
       case FULL_DISK -> fill(victim);
@@ -259,13 +261,32 @@ final class Injector {
     return () -> victim.setJobTime(Collections.min(List.of(usual, victim.jobTime())));
   }
 
+  private Runnable takeCores(SimulatedLoop process) {
+    if (dice.chance(0.8)) {
+      process.starve(dice.millis(10, 200));
+    } else {
+      process.overload(dice.millis(10, 200));
+    }
+    return () -> process.starve(Duration.ZERO);
+  }
+
+  private static Runnable hangFlushes(SimulatedLoop process) {
+    process.hangFlushes();
+    return () -> process.unstall(Lane.FLUSH);
+  }
+
+  private Runnable moveAwayZoneOf(Machine victim) {
+    Machine[] zone = cluster.machines().stream().filter(each -> each.zone().equals(victim.zone())).toArray(Machine[]::new);
+    return network.slow(around(zone), dice.millis(15, 150))::lift;
+  }
+
   private Runnable slowSyncs(Machine victim) {
     boolean isAlone = dice.chance(0.7);
     List<Machine> slow =
         cluster.groupOf(victim).machines().stream()
             .filter(each -> each.equals(victim) == isAlone)
             .toList();
-    slow.forEach(machine -> machine.delaySyncs(dice.millis(300, 4_900)));
+    slow.forEach(machine -> machine.delaySyncs(dice.millis(80, 4_900)));
     return () -> slow.forEach(machine -> machine.delaySyncs(Duration.ZERO));
   }
 

@@ -74,7 +74,11 @@ public final class Machine {
     return name;
   }
 
-  public SimulatedDisk disk() {
+  public String zone() {
+ return settings.zone();
+ }
+
+ public SimulatedDisk disk() {
     return disk;
   }
 

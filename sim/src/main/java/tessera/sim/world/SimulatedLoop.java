@@ -1,5 +1,7 @@
 package tessera.sim.world;
 
+import tessera.store.env.CpuTimes;
+import java.util.OptionalLong;
 import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,6 +47,10 @@ public final class SimulatedLoop implements Loop {
   private long syncDelayNanos;
   private final Set<Lane> steady = EnumSet.noneOf(Lane.class);
   private int jobs;
+  private long turnNanos;
+  private boolean isOverloaded;
+  private boolean isFlushHung;
+  private long hungFlushes;
   private boolean stepping;
   private boolean paused;
   private long pausedAtNanos;
@@ -88,7 +94,7 @@ public final class SimulatedLoop implements Loop {
   public void execute(Runnable task) {
     if (!ended) {
       ready.add(task);
-      planStep();
+ planStep(drawTurnNanos());
     }
   }
 
@@ -110,7 +116,15 @@ public final class SimulatedLoop implements Loop {
               drawNanos(lane) + (hasSynced ? syncDelayNanos : 0),
               () -> execute(() -> finish(callback)));
         };
-    world.afterNanos(drawNanos(lane), () -> work(lane, work));
+    world.afterNanos(drawNanos(lane) + drawTurnNanos(), () -> work(lane, work));
+  }
+
+  /** It has had its cores to itself while it is overloaded, and otherwise next to none of them. */
+  @Override
+  public CpuTimes cpuTimes() {
+    boolean hangs = isFlushHung && hungFlushes > 0;
+    return new CpuTimes(
+        isOverloaded ? world.nanos() : 0, 0, hangs ? OptionalLong.of(0) : OptionalLong.empty());
   }
 
   /** Some processes load every segment, some a few, and some none. */
@@ -172,6 +186,28 @@ public final class SimulatedLoop implements Loop {
     syncDelayNanos = delay.toNanos();
   }
 
+  /** Makes each thread that wakes wait about so long for a core, which other processes hold. */
+  public void starve(Duration turn) {
+    turnNanos = turn.toNanos();
+    isOverloaded = false;
+  }
+
+  /** The same, when its own work holds the cores. */
+  public void overload(Duration turn) {
+    starve(turn);
+    isOverloaded = true;
+  }
+
+  /** Unlike a {@link #stall}, which may stand for long work, this shows in the CPU's times. */
+  public void hangFlushes() {
+    isFlushHung = true;
+    stall(Lane.FLUSH);
+  }
+
+  private long drawTurnNanos() {
+    return turnNanos == 0 ? 0 : dice.nextLong(turnNanos / 2, turnNanos * 3 / 2);
+  }
+
   /** The jobs of these lanes keep their usual times, but no odd one takes far longer. */
   public void steady(Lane... lanes) {
     steady.addAll(List.of(lanes));
@@ -190,6 +226,10 @@ public final class SimulatedLoop implements Loop {
 
   public void unstall(Lane lane) {
     stalled.remove(lane);
+    if (lane == Lane.FLUSH) {
+      isFlushHung = false;
+      hungFlushes = 0;
+    }
     wake();
   }
 
@@ -251,10 +291,11 @@ public final class SimulatedLoop implements Loop {
     arenas.clear();
   }
 
-  private void planStep() {
+  /** A loop that has been asleep first waits for a core. */
+ private void planStep(long waitNanos) {
     if (!stepping && isRunning() && !ready.isEmpty()) {
       stepping = true;
-      world.afterNanos(dice.latencyNanos(TASK_NANOS), this::step);
+      world.afterNanos(waitNanos + dice.latencyNanos(TASK_NANOS), this::step);
     }
   }
 
@@ -263,7 +304,7 @@ public final class SimulatedLoop implements Loop {
       runNow(ready.remove());
     }
     stepping = false;
-    planStep();
+ planStep(0);
   }
 
   private void fireAt(long dueNanos, Runnable task) {
@@ -288,7 +329,8 @@ public final class SimulatedLoop implements Loop {
       return;
     }
     if (paused || stalled.contains(lane)) {
-      waiting.add(() -> work(lane, work));
+      hungFlushes += lane == Lane.FLUSH ? 1 : 0;
+ waiting.add(() -> work(lane, work));
     } else {
       runNow(work);
     }
@@ -303,6 +345,6 @@ public final class SimulatedLoop implements Loop {
   private void wake() {
     waiting.forEach(retry -> world.afterNanos(dice.latencyNanos(TASK_NANOS), retry));
     waiting.clear();
-    planStep();
+ planStep(0);
   }
 }

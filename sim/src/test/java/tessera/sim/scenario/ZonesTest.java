@@ -148,6 +148,27 @@ class ZonesTest extends Scenario {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatTookOverBeforeTheDistanceWasMeasuredUnlessItWasNamed(boolean named) {
+    startInZones(5, 2);
+    List<Machine> away = cluster.machines().stream().filter(each -> zoneOf(each).equals(zoneOf(cluster.machines().get(1)))).toList();
+    far = away.stream().map(Machine::name).toList();
+    takeOver(cluster.standbys().stream().filter(each -> !isFar(each)).findFirst().orElseThrow());
+    cluster.runFor(ofSeconds(5));
+    Machine successor = cluster.standbys().stream().filter(this::isFar).findAny().orElseThrow();
+
+    separate();
+    if (named) {
+      cluster.await(p.call(service -> service.handOver(successor.name(), Caller.PATIENT)));
+    } else {
+      takeOver(successor);
+    }
+    writeFor(ofSeconds(40));
+
+    assertThat(isFar(cluster.primary())).as("whether the primary is far").isEqualTo(named);
+  }
+
   @Test
   void aFarNodeThatAnOperatorNamesKeepsTheRole() {
     startWithAFarStandby();

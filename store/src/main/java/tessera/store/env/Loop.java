@@ -51,6 +51,11 @@ public interface Loop {
     }
   }
 
+  /** Only on the loop. */
+  default CpuTimes cpuTimes() {
+    return CpuTimes.UNKNOWN;
+  }
+
   /** Off-heap memory that the loop, its workers and readers may all use. Any thread. */
   default Arena newArena() {
     return new SlabArena();

@@ -1,5 +1,8 @@
 package tessera.store.env;
 
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,6 +34,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   public static final int CRASHED = 70;
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
+  private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(2);
 
   /** What a JVM takes beside its heap: code, stacks, sockets' buffers and the collector's own. */
@@ -41,6 +46,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final ThreadPoolExecutor loop;
   private final ScheduledThreadPoolExecutor timers;
   private final Map<Lane, ThreadPoolExecutor> lanes = new EnumMap<>(Lane.class);
+  private final Set<Thread> flushing = ConcurrentHashMap.newKeySet();
   private final long indexMemoryBytes;
   private final Consumer<Throwable> fatal;
 
@@ -126,8 +132,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
    * is for the page cache of the log and of merges.
    */
   public static long usualIndexMemoryBytes() {
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    return indexShareOf(system.getTotalMemorySize() - HeapBudget.OF_THIS_JVM.heapBytes());
+    return indexShareOf(SYSTEM.getTotalMemorySize() - HeapBudget.OF_THIS_JVM.heapBytes());
   }
 
   /** The same, of the memory that one node has beside its heap. */
@@ -148,8 +153,26 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @Override
   public <T> void offload(
       Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
-    Runnable work = () -> execute(Loop.callbackAfter(job, done, failed));
+    Callable<T> watched = lane == Lane.FLUSH ? () -> flush(job) : job;
+    Runnable work = () -> execute(Loop.callbackAfter(watched, done, failed));
     Objects.requireNonNull(lanes.get(lane)).execute(guarded(work));
+  }
+
+  private <T> T flush(Callable<T> job) throws Exception {
+    flushing.add(Thread.currentThread());
+    try {
+      return job.call();
+    } finally {
+      flushing.remove(Thread.currentThread());
+    }
+  }
+
+  @Override
+  public CpuTimes cpuTimes() {
+    return new CpuTimes(
+        SYSTEM.getProcessCpuTime() / Runtime.getRuntime().availableProcessors(),
+        THREADS.getCurrentThreadCpuTime(),
+        flushing.stream().mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId())).filter(nanos -> nanos >= 0).reduce(Long::sum));
   }
 
   private Runnable guarded(Runnable task) {

@@ -1,5 +1,6 @@
 package tessera.store.file;
 
+import java.util.OptionalLong;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.time.Duration;
@@ -25,6 +26,7 @@ public final class Jobs {
   private final Loop loop;
   private final ReadWriteLock running = new ReentrantReadWriteLock();
   private final List<Long> syncStarts = new ArrayList<>();
+  private long longestSyncNanos = -1;
   private volatile boolean stopped;
 
   public Jobs(Loop loop) {
@@ -54,6 +56,13 @@ public final class Jobs {
     return syncStarts.stream().findFirst().map(start -> Duration.ofNanos(nanos() - start));
   }
 
+  /** The longest sync that has ended since the last call or is under way, if there is one. */
+  public OptionalLong takeLongestSyncNanos() {
+    long longest = Math.max(longestSyncNanos, syncingFor().map(Duration::toNanos).orElse(-1L));
+    longestSyncNanos = -1;
+    return longest < 0 ? OptionalLong.empty() : OptionalLong.of(longest);
+  }
+
   Arena newArena() {
     return loop.newArena();
   }
@@ -81,7 +90,10 @@ public final class Jobs {
     }
     Runnable release =
         () -> {
-          syncStarts.remove(started);
+          if (started != null) {
+            syncStarts.remove(started);
+            longestSyncNanos = Math.max(longestSyncNanos, nanos() - started);
+          }
           lease.release();
         };
     loop.offload(

@@ -1,4 +1,4 @@
-package tessera.cluster.admin;
+package tessera.cluster.health;
 
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +19,7 @@ import tessera.store.id.GroupId;
  * Asks for a handover, as an operator would, when a leader's own machine loses large packets. No
  * detour helps then, and the leader's heartbeats keep its standbys from taking over.
  */
-public final class LinkHandovers {
+final class LinkHandovers {
   private static final Logger LOG = LoggerFactory.getLogger(LinkHandovers.class);
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -34,14 +34,14 @@ public final class LinkHandovers {
   /** Only its own group knows which node is a standby, so each is proposed in turn. */
   private int turn;
 
-  public LinkHandovers(LocalNode self, NodePoller poller) {
+  LinkHandovers(LocalNode self, NodePoller poller) {
     this.self = self;
     this.links = self.reachability();
     this.poller = poller;
     this.looking = new IntervalTimer(self, POLL);
   }
 
-  public void tick() {
+  void tick() {
     if (!looking.isDue()) {
       return;
     }
