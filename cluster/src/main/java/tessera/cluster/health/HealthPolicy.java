@@ -323,7 +323,8 @@ public final class HealthPolicy {
               .sorted()
               .toArray();
       peersNanos = steps[(2 * steps.length - 1) / 3];
-      rotation.compare(worstStrain(), others);
+      boolean isStarved = !work.isBusy() && slowness(work.pace().turnsNanos(), peersNanos) >= 1;
+      rotation.compare(worstStrain(), isStarved, others);
     }
   }
 }

@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,14 +29,16 @@ class SlowMachineTest extends PartitionScenario {
   private static final Duration NOTICED = ofSeconds(11);
   private static final Duration QUICK = ofMillis(100);
 
-  enum Slowness {
+  private int stock;
+
+ enum Slowness {
     CPU,
     SYNCS,
     LINK;
 
     void strike(Cluster cluster, Machine machine) {
       switch (this) {
-        case CPU -> machine.loop().starve(ofMillis(40));
+        case CPU -> machine.loop().starve(ofMillis(60));
         case SYNCS -> machine.delaySyncs(ofMillis(100));
         case LINK -> cluster.network().slow(around(machine), ofMillis(60));
       }
@@ -124,7 +127,7 @@ class SlowMachineTest extends PartitionScenario {
   void aLeaderThatItsOwnWorkKeepsBusyStays() {
     settle(3, 1);
 
-    p.loop().overload(ofMillis(40));
+    p.loop().overload(ofMillis(60));
 
     assertNobodyHandsOver();
   }
@@ -185,6 +188,20 @@ class SlowMachineTest extends PartitionScenario {
   }
 
   @Test
+  void aStarvedNodeStaysOutWhileTheOthersStruggleWithItsShare() {
+    settle(4, 1);
+    Slowness.CPU.strike(cluster, s1);
+    putFor(ofSeconds(4));
+
+    List.of(p, s2, s3).forEach(each -> each.service().watch(FakeFront.shedding()));
+
+    for (int i = 0; i < 20; i++) {
+      putFor(ofMillis(250));
+      assertThat(s1.service().unready()).as("why it is not ready").contains("is short of CPU");
+    }
+  }
+
+  @Test
   void aSlowRelayLosesItsChildren() {
     settle(13, 1);
     Machine relay = parentOf(leaf());
@@ -231,8 +248,8 @@ class SlowMachineTest extends PartitionScenario {
     List<Duration> times = new ArrayList<>();
     for (long end = world.nanos() + time.toNanos(); world.nanos() < end; ) {
       long sent = world.nanos();
-      outcomes.add(
-          cluster.put(through, A).whenComplete((_, _) -> times.add(Duration.ofNanos(world.nanos() - sent))));
+      byte[] body = put(A, ++stock).replace('\'', '"').getBytes(UTF_8);
+ outcomes.add(through.call(service -> service.write(body, null)).whenComplete((_, _) -> times.add(Duration.ofNanos(world.nanos() - sent))));
       cluster.runFor(ofMillis(250));
     }
     assertThat(outcomes.stream().map(cluster::await)).as("the outcomes").allMatch(Saved.class::isInstance);
