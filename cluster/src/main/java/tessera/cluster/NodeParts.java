@@ -1,31 +1,27 @@
 package tessera.cluster;
 
-import tessera.cluster.health.HealthPolicy;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tessera.cluster.admin.AdminRequests;
-
 import tessera.cluster.api.Service;
 import tessera.cluster.backup.BackupRouter;
 import tessera.cluster.backup.BackupSessions;
 import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.Environment;
 import tessera.cluster.env.HeartbeatMessage.AskLatest;
-
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.NodePoller;
-
 import tessera.cluster.env.StatusMessage.AskNodeReport;
 import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
 import tessera.cluster.gather.Gatherer;
+import tessera.cluster.health.HealthPolicy;
 import tessera.cluster.primary.Primary;
 import tessera.cluster.read.SnapshotSelector;
-
 import tessera.cluster.replication.BlobFetcher;
 import tessera.cluster.replication.Children;
 import tessera.cluster.replication.FileService;
@@ -65,7 +61,7 @@ final class NodeParts {
   final StatusCollector statusCollector;
   final AdminRequests admin;
   final Service service;
-  
+
   private final LocalNode self;
   private final Supplier<RoleState> roleState;
 
@@ -95,8 +91,7 @@ final class NodeParts {
             freshness,
             commonSeq,
             latest,
-            new Children(
-                self, freshness, commonSeq, roleState::get, health::condition, onDamage),
+            new Children(self, freshness, commonSeq, roleState::get, health::condition, onDamage),
             new RecordAssembler(self),
             new BlobFetcher(self, self.store().blobs(), roleState::get),
             new GroupAgreement(self, coordination, freshness, roleState));
@@ -121,28 +116,29 @@ final class NodeParts {
             context.children(),
             () -> ClusterSurvey.entry(self.member(), nodeReport(new AskNodeReport(0))));
     admin = new AdminRequests(context, statusCollector, roleState);
-    
+
     service =
-        new NodeService(
-            context, roleState, reads, gatherer, writes, admin, backups, onDamage);
+        new NodeService(context, roleState, reads, gatherer, writes, admin, backups, onDamage);
   }
 
   /** Call it once in each {@link #TICK}. */
   void tick() {
     Store store = self.store();
-    
+
     context.coordination().tick(!context.freshness().isServing());
     if (store.identity().clusterId() != 0) {
       store.config().ifPresent(config -> self.canRead(config.formats()));
       context.freshness().update();
       gatherer.tick();
-      context.health().tick(
-          roleState.get().leads() || roleState.get() instanceof Inactive
-              ? 0
-              : roleState.get().path().size() - 1);
+      context
+          .health()
+          .tick(
+              roleState.get().leads() || roleState.get() instanceof Inactive
+                  ? 0
+                  : roleState.get().path().size() - 1);
       self.directory().tick();
       self.reachability().tick();
-      
+
       context.children().tick();
       context.assembler().tick();
       context.latest().tick();

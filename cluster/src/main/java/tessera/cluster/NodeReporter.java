@@ -11,7 +11,6 @@ import tessera.cluster.env.StatusMessage.AskNodeReport;
 import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.env.TakeoverMessage.LogEnd;
 import tessera.cluster.group.Member;
-
 import tessera.cluster.replica.Repairing;
 import tessera.cluster.role.Inactive;
 import tessera.cluster.role.NodeContext;
@@ -25,14 +24,14 @@ final class NodeReporter {
   private final NodeContext context;
   private final LocalNode self;
   private final Store store;
-  
+
   private final Supplier<RoleState> roleState;
 
   NodeReporter(NodeContext context, Supplier<RoleState> roleState) {
     this.context = context;
     this.self = context.self();
     this.store = self.store();
-    
+
     this.roleState = roleState;
   }
 
@@ -63,9 +62,15 @@ final class NodeReporter {
         roleState.get().parent().map(Member::name).orElse(null),
         trouble,
         self.reads(),
-        context.health().report(Boolean.TRUE.equals(ask.comparing()),
-            roleState.get().hardship().orElse(null),
-            misplacement().or(self.reachability()::trouble).or(this::doubtedCopies).orElse(null)),
+        context
+            .health()
+            .report(
+                Boolean.TRUE.equals(ask.comparing()),
+                roleState.get().hardship().orElse(null),
+                misplacement()
+                    .or(self.reachability()::trouble)
+                    .or(this::doubtedCopies)
+                    .orElse(null)),
         end.beforeOpening(),
         store.disk().isUnderQuota() ? true : null,
         context.health().meanWaitMillis(),

@@ -18,7 +18,6 @@ import tessera.cluster.api.ServerHealth;
 import tessera.cluster.api.Service;
 import tessera.cluster.gather.Gatherer;
 import tessera.cluster.read.SnapshotSelector;
-
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.cluster.write.WriteForwarder;
@@ -36,7 +35,6 @@ record NodeService(
     SnapshotSelector reads,
     Gatherer gatherer,
     WriteForwarder writes,
-    
     AdminRequests admin,
     BackupService backups,
     Consumer<CorruptDataException> onDamage)

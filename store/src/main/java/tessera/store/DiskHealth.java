@@ -1,8 +1,8 @@
 package tessera.store;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop;

@@ -1,11 +1,8 @@
 package tessera.cluster.admin;
 
-import tessera.cluster.env.StatusMessage.NodeReport;
-import java.util.Map;
-import tessera.cluster.health.HealthPolicy;
 import java.time.Duration;
-
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -20,11 +17,13 @@ import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Role;
 import tessera.cluster.env.AdminMessage;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.env.TakeoverMessage.HandOver;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Coordinator;
 import tessera.cluster.group.Coordinator.Sighting;
 import tessera.cluster.group.Member;
+import tessera.cluster.health.HealthPolicy;
 import tessera.cluster.recovery.ForcedRecovery;
 import tessera.cluster.recovery.NewClusterRecovery;
 import tessera.cluster.role.NodeContext;
@@ -98,7 +97,7 @@ public final class AdminRequests {
               status -> self.send(from, new AdminMessage.GroupAnswer(id, status, null, "")));
       case AdminMessage.AskHandOver ask -> {
         if (self.name().equals(ask.successor())) {
- context.health().keepRoleDespiteDistance();
+          context.health().keepRoleDespiteDistance();
         }
         handOver(ask.successor(), ask.epoch(), requests.answering(from, ask.id()));
       }
@@ -248,7 +247,7 @@ public final class AdminRequests {
   private void keepRoleAt(String leader) {
     if (leader.equals(self.name())) {
       context.health().keepRoleDespiteDistance();
- return;
+      return;
     }
     Stream.concat(self.others(), self.directory().allMembers().stream())
         .filter(node -> node.name().equals(leader))
@@ -257,8 +256,6 @@ public final class AdminRequests {
             node ->
                 self.send(node, new AdminMessage.AskHandOver(self.nextId(), leader, Epoch.NONE)));
   }
-
-  
 
   private void handOverThrough(
       GroupRequests.Surveyed group,
@@ -291,7 +288,10 @@ public final class AdminRequests {
   }
 
   private void handOverFrom(
-      Member primary, @Nullable String name, Map<Member, NodeReport> nodeReports, CompletableFuture<String> result) {
+      Member primary,
+      @Nullable String name,
+      Map<Member, NodeReport> nodeReports,
+      CompletableFuture<String> result) {
     List<Member> standbys = self.roster().standbys();
     Optional<Member> successor =
         standbys.stream()

@@ -1,11 +1,8 @@
 package tessera.cluster.admin;
 
-import tessera.cluster.health.HealthPolicy;
 import java.time.Duration;
-
 import java.util.List;
 import java.util.Map;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -17,6 +14,7 @@ import tessera.cluster.env.TakeoverMessage.Leaving;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.cluster.health.HealthPolicy;
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 

@@ -1,6 +1,5 @@
 package tessera.cluster.election;
 
-import tessera.cluster.health.HealthPolicy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +22,7 @@ import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.cluster.health.HealthPolicy;
 import tessera.cluster.replication.RelayTree;
 import tessera.cluster.role.ElectionReason;
 import tessera.cluster.role.GroupSize;
@@ -290,7 +290,8 @@ public final class FailureDetector {
             .thenComparing(entry -> isInLastPrimarysZone(entry.getKey()))
             .thenComparing(entry -> entry.getKey().name(), Comparator.reverseOrder());
     // All must rank alike, or each would wait for another, and a node of 0.5.0 ranks without this.
-    boolean mindsHealth = nodeReports.values().stream().allMatch(each -> each.health().pace() != null);
+    boolean mindsHealth =
+        nodeReports.values().stream().allMatch(each -> each.health().pace() != null);
     Optional<Member> fittest =
         nodeReports.entrySet().stream()
             .filter(entry -> entry.getValue().coordinated())
@@ -298,7 +299,7 @@ public final class FailureDetector {
                 Comparator.<Map.Entry<Member, NodeReport>, Boolean>comparing(
                         entry -> !entry.getValue().shortOfDisk())
                     .thenComparing(entry -> isNearMember(entry.getKey()))
-  .thenComparing(entry -> !(mindsHealth && HealthPolicy.isSlow(entry.getValue())))
+                    .thenComparing(entry -> !(mindsHealth && HealthPolicy.isSlow(entry.getValue())))
                     .thenComparing(fitness))
             .map(Map.Entry::getKey);
     LogPosition bestRetainsAfter =

@@ -34,7 +34,8 @@ public sealed interface HeartbeatMessage extends Message {
       List<Blob> held,
       List<Blob> settled,
       @Nullable Long diskBytes,
-      @Nullable Long logBytes, @Nullable Boolean slow) {
+      @Nullable Long logBytes,
+      @Nullable Boolean slow) {
     public static final SubtreeReport EMPTY =
         new SubtreeReport(null, null, null, List.of(), List.of(), null, null, null);
   }

@@ -1,6 +1,5 @@
 package tessera.cluster.env;
 
-import java.util.function.ObjLongConsumer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.cluster.env.StatusMessage.AskNodeReport;
@@ -19,7 +19,9 @@ import tessera.cluster.group.Member;
 /** Asks nodes for their reports, and gathers what comes back in time. */
 public final class NodePoller {
   private record Poll(
-      AskNodeReport question, long askedNanos, List<Member> asked,
+      AskNodeReport question,
+      long askedNanos,
+      List<Member> asked,
       Predicate<Member> excused,
       Map<Member, NodeReport> nodeReports,
       Runnable onFirstAnswer,
@@ -32,7 +34,7 @@ public final class NodePoller {
 
   private ObjLongConsumer<Member> timer = (_, _) -> {};
 
- public NodePoller(LocalNode self, Function<AskNodeReport, NodeReport> own) {
+  public NodePoller(LocalNode self, Function<AskNodeReport, NodeReport> own) {
     this.self = self;
     this.own = own;
   }
@@ -56,12 +58,18 @@ public final class NodePoller {
   }
 
   /** The same, for a caller that times its link by the quickest answer, and may need paces. */
- public void compare(List<Member> nodes, Duration patience, boolean byPace,
+  public void compare(
+      List<Member> nodes,
+      Duration patience,
+      boolean byPace,
       Runnable onFirstAnswer,
       Consumer<Map<Member, NodeReport>> done) {
     open(
         new Poll(
-            new AskNodeReport(self.nextId(), null, byPace ? true : null), self.loop().nanos(), nodes, self::isUnreachable,
+            new AskNodeReport(self.nextId(), null, byPace ? true : null),
+            self.loop().nanos(),
+            nodes,
+            self::isUnreachable,
             new LinkedHashMap<>(),
             onFirstAnswer,
             done),
@@ -85,7 +93,16 @@ public final class NodePoller {
       List<Member> nodes,
       Duration patience,
       Consumer<Map<Member, NodeReport>> done) {
-    open(new Poll(question, self.loop().nanos(), nodes, _ -> false, new LinkedHashMap<>(), () -> {}, done), patience);
+    open(
+        new Poll(
+            question,
+            self.loop().nanos(),
+            nodes,
+            _ -> false,
+            new LinkedHashMap<>(),
+            () -> {},
+            done),
+        patience);
   }
 
   private void open(Poll poll, Duration patience) {
@@ -104,7 +121,7 @@ public final class NodePoller {
       return;
     }
     timer.accept(from, self.loop().nanos() - poll.askedNanos());
- if (poll.nodeReports().isEmpty()) {
+    if (poll.nodeReports().isEmpty()) {
       poll.onFirstAnswer().run();
     }
     poll.nodeReports().put(from, nodeReport);

@@ -30,7 +30,8 @@ public sealed interface StatusMessage extends Message {
    * @param comparing whether the asker will go on comparing its pace with this node's
    */
   @JsonTypeName("Ask")
-  record AskNodeReport(long id, @Nullable Boolean withRounds, @Nullable Boolean comparing) implements StatusMessage {
+  record AskNodeReport(long id, @Nullable Boolean withRounds, @Nullable Boolean comparing)
+      implements StatusMessage {
     public AskNodeReport(long id) {
       this(id, null, null);
     }
@@ -100,7 +101,10 @@ public sealed interface StatusMessage extends Message {
       Condition condition,
       @Nullable String unready,
       @Nullable String hardship,
-      @Nullable String remark, @Nullable Pace pace, @Nullable Boolean slow, @Nullable Boolean gaveWay) {}
+      @Nullable String remark,
+      @Nullable Pace pace,
+      @Nullable Boolean slow,
+      @Nullable Boolean gaveWay) {}
 
   /**
    * A log that is damaged, or is being replaced.

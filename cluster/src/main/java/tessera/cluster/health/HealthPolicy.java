@@ -169,7 +169,9 @@ public final class HealthPolicy {
         freshness.isServing() ? unready().orElse(null) : null,
         hardship,
         remark,
-        work.pace(), isSlow() ? true : null, self.passed(LATELY, gaveWayAt) ? null : true);
+        work.pace(),
+        isSlow() ? true : null,
+        self.passed(LATELY, gaveWayAt) ? null : true);
   }
 
   /** As a leader of 0.5.0 compares it: the mean age of the oldest wait. */
@@ -313,7 +315,11 @@ public final class HealthPolicy {
     hearsNobody = others.isEmpty();
     if (others.size() < 2) {
       // Its own link may be the trouble, and make the answers late.
-      patience = Collections.min(List.of(patience.multipliedBy(2), hearsNobody ? LONGEST_POLL : BETWEEN_POLLS.multipliedBy(3)));
+      patience =
+          Collections.min(
+              List.of(
+                  patience.multipliedBy(2),
+                  hearsNobody ? LONGEST_POLL : BETWEEN_POLLS.multipliedBy(3)));
     }
     if (doubtsServing && !hearsNobody) {
       long[] steps =

@@ -69,7 +69,8 @@ final class Rotation {
   /** A node that {@code isStarved} would serve shoppers worse than even a strained one does. */
   void compare(Strain strain, boolean isStarved, List<NodeReport> others) {
     Condition enough = isStarved ? Condition.STRAINED : Condition.FIT;
-    long fit = others.stream().filter(other -> other.health().condition().compareTo(enough) >= 0).count();
+    long fit =
+        others.stream().filter(other -> other.health().condition().compareTo(enough) >= 0).count();
     if (2 * fit < others.size()) {
       catchingUp = false;
       comeBack("most other nodes are no better off");

@@ -9,7 +9,6 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Pace;
@@ -52,7 +51,7 @@ final class Succession {
   private final long beganNanos;
   private long trialBeganNanos;
   private long noSlowerNanos;
- private long slowNanos;
+  private long slowNanos;
 
   private long noShorterAt;
   private boolean blamesLoad;
@@ -79,10 +78,10 @@ final class Succession {
     }
     if (!mayBeSlow()) {
       noSlowerNanos = self.loop().nanos();
-} else {
-slowNanos = self.loop().nanos();
-}
-blamesLoad &= !hasLasted(FUTILE, beganNanos) && !hasLasted(TRIAL, slowNanos);
+    } else {
+      slowNanos = self.loop().nanos();
+    }
+    blamesLoad &= !hasLasted(FUTILE, beganNanos) && !hasLasted(TRIAL, slowNanos);
   }
 
   /** The standbys, if it has a reason to compare itself with them. */

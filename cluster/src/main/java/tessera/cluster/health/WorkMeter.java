@@ -97,7 +97,8 @@ final class WorkMeter {
     CpuTimes before = cpu;
     cpu = self.loop().cpuTimes();
     boolean wasBusy =
-        (double) (cpu.perCoreNanos() - before.perCoreNanos()) >= BUSY_PROCESS * (double) elapsedNanos
+        (double) (cpu.perCoreNanos() - before.perCoreNanos())
+                >= BUSY_PROCESS * (double) elapsedNanos
             || (double) (cpu.loopNanos() - before.loopNanos()) >= BUSY_LOOP * (double) elapsedNanos;
     add(turns, new Turns(Math.max(0, elapsedNanos / ticks - tick.toNanos()), wasBusy));
     if (cpu.flushNanos().isEmpty() || !cpu.flushNanos().equals(before.flushNanos())) {

@@ -1,12 +1,8 @@
 package tessera.cluster.primary;
 
-import static java.util.function.Predicate.not;
-import org.jspecify.annotations.Nullable;
-import tessera.cluster.group.Roster;
-import tessera.cluster.role.NodeContext;
-import tessera.cluster.health.HealthPolicy;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.time.Duration;
@@ -17,12 +13,16 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Roster;
+import tessera.cluster.health.HealthPolicy;
+import tessera.cluster.role.NodeContext;
 
 /**
  * Finds the zones that are far from the primary, by timing questions to their nodes. The relay tree
@@ -46,6 +46,7 @@ final class FarZoneDetector {
   private static final int FEWEST_SERIES = 2;
   private static final int MOST_SERIES = 4;
   private static final int NODES_PER_ZONE = 4;
+
   /** So many nodes make a group whose commits outlast a loss without crossing the distance. */
   private static final int HOME_NODES = 3;
 
@@ -78,10 +79,10 @@ final class FarZoneDetector {
 
   private final LocalNode self;
   private final NodePoller poller;
- private final HealthPolicy health;
+  private final HealthPolicy health;
   private final IntervalTimer measuring;
   private final Map<String, Zone> zones = new TreeMap<>();
-  
+
   /** The last primary's zone, while that may be home though nobody has said so. */
   private @Nullable String formerZone;
 
@@ -166,7 +167,13 @@ final class FarZoneDetector {
             .map(Map.Entry::getKey)
             .toList();
     if (isAwayFromHome(far)) {
-      far = self.registry().stream().map(Member::zone).filter(not(far::contains)).distinct().sorted().toList();
+      far =
+          self.registry().stream()
+              .map(Member::zone)
+              .filter(not(far::contains))
+              .distinct()
+              .sorted()
+              .toList();
       LOG.info("This primary has taken over away from home; the far zones are {}", far);
       self.setFarZones(far);
     } else if (!far.equals(self.farZones())) {
@@ -177,7 +184,9 @@ final class FarZoneDetector {
 
   /** A far node may take over before anyone has measured its distance. */
   private boolean isAwayFromHome(List<String> far) {
-    if (formerZone == null || health.isNamedLeader() || !zones.values().stream().allMatch(Zone::isMeasured)) {
+    if (formerZone == null
+        || health.isNamedLeader()
+        || !zones.values().stream().allMatch(Zone::isMeasured)) {
       return false;
     }
     long distant = self.registry().stream().filter(node -> far.contains(node.zone())).count();

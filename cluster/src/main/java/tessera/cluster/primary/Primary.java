@@ -1,6 +1,5 @@
 package tessera.cluster.primary;
 
-import tessera.cluster.health.Leadership;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +30,7 @@ import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
 import tessera.cluster.group.RosterCodec;
+import tessera.cluster.health.Leadership;
 import tessera.cluster.replication.Child;
 import tessera.cluster.replication.PinGossip;
 import tessera.cluster.role.NodeContext;
@@ -128,7 +128,7 @@ public final class Primary implements RoleState {
             claim.record().asFollower(),
             builders,
             this::onAppend);
-    
+
     this.rooms = new ChildDiskSpace(self, context.children(), writer::wouldFitIn);
     this.choice = new StandbySelector(self, context.children(), rooms, recruits);
     this.formats = new FormatUpgrader(context, writer, survey);
@@ -142,11 +142,11 @@ public final class Primary implements RoleState {
             : null;
     this.merges = new MergeGate(self, context.children(), standbys);
     store.log().sync(this::commit);
- context.health().lead(new Leading());
- }
+    context.health().lead(new Leading());
+  }
 
- @Override
- public Role role() {
+  @Override
+  public Role role() {
     return isListed() ? Role.PRIMARY : Role.REPLICA;
   }
 
@@ -185,7 +185,8 @@ public final class Primary implements RoleState {
       return Optional.of(
           "cannot commit: neither the coordinators nor all its standbys renew its lease");
     }
-    return commits.ailment()
+    return commits
+        .ailment()
         .or(() -> Optional.of("too few standbys answer").filter(_ -> isListed() && lacksStandbys()))
         .map(why -> "cannot commit: " + why)
         .or(() -> Optional.ofNullable(voter).flatMap(RoundVoter::hardship))
@@ -391,7 +392,7 @@ public final class Primary implements RoleState {
     List<Member> asked = standbys.possiblyListed();
     if (askedNanos.isPresent()) {
       context.health().links().answerTook(from, confirmations.ageNanos(id).orElse(0));
- lease.confirmed(from, askedNanos.getAsLong(), asked);
+      lease.confirmed(from, askedNanos.getAsLong(), asked);
       standbys.confirmedAsOfNanos().ifPresent(asOf -> lease.renewBy(asked, asOf));
       if (asked.contains(from) && standbys.haveConfirmed(askedNanos.getAsLong())) {
         confirmedAt = self.now();
@@ -449,7 +450,9 @@ public final class Primary implements RoleState {
 
   /** Whether writes and merges wait for the slower standby. They never do for a far or slow one. */
   private boolean mindsStandbys() {
-    return !hasSpareStandby() && standbys.listed().stream().noneMatch(self::isFar) && countedStandbys().noneMatch(Child::isSlow);
+    return !hasSpareStandby()
+        && standbys.listed().stream().noneMatch(self::isFar)
+        && countedStandbys().noneMatch(Child::isSlow);
   }
 
   /** A standby that falls behind can then be replaced, which costs less than waiting for it. */
@@ -459,7 +462,8 @@ public final class Primary implements RoleState {
             child ->
                 !standbys.counts(child.member())
                     && !self.isLeaving(child.member())
-                    && !child.isLate() && !child.isSlow()
+                    && !child.isLate()
+                    && !child.isSlow()
                     && child.keepsUpWithin(StandbyBackpressure.MOST_BEHIND));
   }
 

@@ -4,13 +4,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-
 import tessera.cluster.api.Role;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.RoundMessage;
 import tessera.cluster.group.Member;
-
 import tessera.index.io.CorruptDataException;
 import tessera.store.manifest.RoundReader;
 import tessera.store.round.CommitPace;
@@ -37,7 +35,12 @@ final class RoundVoter {
   private long committedRound;
   private long movedAt;
 
-  RoundVoter(LocalNode self, PartitionWriter writer, Primary leader, CommitMeter commits, Runnable onReadable) {
+  RoundVoter(
+      LocalNode self,
+      PartitionWriter writer,
+      Primary leader,
+      CommitMeter commits,
+      Runnable onReadable) {
     this.self = self;
     this.writer = writer;
     this.leader = leader;
@@ -45,8 +48,6 @@ final class RoundVoter {
     this.commits = commits;
     this.movedAt = self.now();
   }
-
-  
 
   /** Every read needs every partition, so one that cannot commit its rounds still shows them. */
   void showUncommittedRounds() {

@@ -1,6 +1,5 @@
 package tessera.cluster.primary;
 
-import tessera.cluster.env.HeartbeatMessage.SubtreeReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tessera.cluster.env.HeartbeatMessage.SubtreeReport;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
@@ -38,7 +38,7 @@ final class StandbySelector {
   private final ChildDiskSpace rooms;
   private final Map<Member, Long> keptUpAt = new HashMap<>();
   private final Map<Member, Long> slowAt = new HashMap<>();
- private List<Member> recruits;
+  private List<Member> recruits;
   private long recruitedAt;
   private int turn;
 
@@ -56,7 +56,7 @@ final class StandbySelector {
    */
   List<Member> choose(List<Member> listed, List<Member> proposed) {
     rooms.review();
- noteSlowChildren();
+    noteSlowChildren();
     List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
     LogPosition furthest =
         children.all().stream().map(Child::durable).reduce(LogPosition.START, LogPosition::max);
@@ -84,9 +84,10 @@ final class StandbySelector {
   }
 
   /**
-   * Those with room come first, then quick ones, and then near ones. Every commit set holds the primary, so its zone
-   * can be lost as long as that has too few standbys to commit. Beyond that they are spread evenly,
-   * so that losing another zone holds up as few commits as can be. Of equals, the earlier wins.
+   * Those with room come first, then quick ones, and then near ones. Every commit set holds the
+   * primary, so its zone can be lost as long as that has too few standbys to commit. Beyond that
+   * they are spread evenly, so that losing another zone holds up as few commits as can be. Of
+   * equals, the earlier wins.
    */
   private List<Member> bestOf(List<Member> nodes, List<Member> present) {
     Predicate<Member> lacksRoom =
@@ -106,7 +107,8 @@ final class StandbySelector {
       Member next =
           Collections.min(
               pool,
-              Comparator.comparing(lacksRoom::test).thenComparing(slowAt::containsKey)
+              Comparator.comparing(lacksRoom::test)
+                  .thenComparing(slowAt::containsKey)
                   .thenComparing(self::isFar)
                   .thenComparing(
                       node ->

@@ -250,7 +250,15 @@ public final class Replica implements RoleState {
     Long logBytes = mayStandBy ? capacity.logBytes() : null;
     List<Long> read = pin.isPresent() ? pins.unansweredReads() : null;
     Boolean silence = (pin.isPresent() && pins.hasUnansweredSilence()) ? true : null;
-    return new SubtreeReport(pin.orElse(null), read, silence, held, settled, diskBytes, logBytes, context.health().isSlow() ? true : null);
+    return new SubtreeReport(
+        pin.orElse(null),
+        read,
+        silence,
+        held,
+        settled,
+        diskBytes,
+        logBytes,
+        context.health().isSlow() ? true : null);
   }
 
   private void onProbeReply(Member from, ProbeReply probeReply) {

@@ -1,19 +1,17 @@
 package tessera.cluster.role;
 
-import tessera.cluster.health.HealthPolicy;
 import java.util.Collection;
 import java.util.Map;
 import tessera.cluster.env.CoordinatorClient;
-
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.NodePoller;
-
 import tessera.cluster.env.StatusMessage.NodeReport;
 import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
 import tessera.cluster.group.ElectionQuorum;
 import tessera.cluster.group.Member;
+import tessera.cluster.health.HealthPolicy;
 import tessera.cluster.replication.BlobFetcher;
 import tessera.cluster.replication.Children;
 import tessera.cluster.replication.RecordAssembler;

@@ -90,7 +90,10 @@ final class Injector {
           case PAUSE,
               SUSPEND,
               CLOCK_JUMP,
-              STALL, SCARCE_CPU, HUNG_FLUSH, BUSY_WRITER,
+              STALL,
+              SCARCE_CPU,
+              HUNG_FLUSH,
+              BUSY_WRITER,
               STOP,
               HANDOVER,
               NEW_LIMITS,
@@ -276,7 +279,10 @@ final class Injector {
   }
 
   private Runnable moveAwayZoneOf(Machine victim) {
-    Machine[] zone = cluster.machines().stream().filter(each -> each.zone().equals(victim.zone())).toArray(Machine[]::new);
+    Machine[] zone =
+        cluster.machines().stream()
+            .filter(each -> each.zone().equals(victim.zone()))
+            .toArray(Machine[]::new);
     return network.slow(around(zone), dice.millis(15, 150))::lift;
   }
 

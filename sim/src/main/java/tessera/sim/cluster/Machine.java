@@ -75,10 +75,10 @@ public final class Machine {
   }
 
   public String zone() {
- return settings.zone();
- }
+    return settings.zone();
+  }
 
- public SimulatedDisk disk() {
+  public SimulatedDisk disk() {
     return disk;
   }
 

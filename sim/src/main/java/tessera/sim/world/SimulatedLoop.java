@@ -1,7 +1,5 @@
 package tessera.sim.world;
 
-import tessera.store.env.CpuTimes;
-import java.util.OptionalLong;
 import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -16,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapPool;
+import tessera.store.env.CpuTimes;
 import tessera.store.env.Loop;
 
 /**
@@ -94,7 +94,7 @@ public final class SimulatedLoop implements Loop {
   public void execute(Runnable task) {
     if (!ended) {
       ready.add(task);
- planStep(drawTurnNanos());
+      planStep(drawTurnNanos());
     }
   }
 
@@ -292,7 +292,7 @@ public final class SimulatedLoop implements Loop {
   }
 
   /** A loop that has been asleep first waits for a core. */
- private void planStep(long waitNanos) {
+  private void planStep(long waitNanos) {
     if (!stepping && isRunning() && !ready.isEmpty()) {
       stepping = true;
       world.afterNanos(waitNanos + dice.latencyNanos(TASK_NANOS), this::step);
@@ -304,7 +304,7 @@ public final class SimulatedLoop implements Loop {
       runNow(ready.remove());
     }
     stepping = false;
- planStep(0);
+    planStep(0);
   }
 
   private void fireAt(long dueNanos, Runnable task) {
@@ -330,7 +330,7 @@ public final class SimulatedLoop implements Loop {
     }
     if (paused || stalled.contains(lane)) {
       hungFlushes += lane == Lane.FLUSH ? 1 : 0;
- waiting.add(() -> work(lane, work));
+      waiting.add(() -> work(lane, work));
     } else {
       runNow(work);
     }
@@ -345,6 +345,6 @@ public final class SimulatedLoop implements Loop {
   private void wake() {
     waiting.forEach(retry -> world.afterNanos(dice.latencyNanos(TASK_NANOS), retry));
     waiting.clear();
- planStep(0);
+    planStep(0);
   }
 }

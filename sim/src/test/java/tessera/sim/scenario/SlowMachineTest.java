@@ -31,7 +31,7 @@ class SlowMachineTest extends PartitionScenario {
 
   private int stock;
 
- enum Slowness {
+  enum Slowness {
     CPU,
     SYNCS,
     LINK;
@@ -90,7 +90,8 @@ class SlowMachineTest extends PartitionScenario {
   @Test
   void norDoesOneTakeOverFromADeadPrimary() {
     settle(4, 1);
-    Machine slow = cluster.standbys().stream().min(Comparator.comparing(Machine::name)).orElseThrow();
+    Machine slow =
+        cluster.standbys().stream().min(Comparator.comparing(Machine::name)).orElseThrow();
     Slowness.SYNCS.strike(cluster, slow);
     putFor(ofSeconds(4));
 
@@ -108,7 +109,9 @@ class SlowMachineTest extends PartitionScenario {
     cluster.machines().forEach(each -> slowness.strike(cluster, each));
 
     assertNobodyHandsOver();
-    assertThat(cluster.machines()).as("the nodes").allMatch(each -> each.service().unready().isEmpty());
+    assertThat(cluster.machines())
+        .as("the nodes")
+        .allMatch(each -> each.service().unready().isEmpty());
   }
 
   @Test
@@ -119,7 +122,9 @@ class SlowMachineTest extends PartitionScenario {
 
     for (int i = 0; i < 24; i++) {
       putFor(ofMillis(250));
-      assertThat(cluster.machines()).as("the nodes").allMatch(each -> each.service().unready().isEmpty());
+      assertThat(cluster.machines())
+          .as("the nodes")
+          .allMatch(each -> each.service().unready().isEmpty());
     }
   }
 
@@ -159,7 +164,14 @@ class SlowMachineTest extends PartitionScenario {
     Epoch before = roster().epoch();
 
     for (int i = 0; i < 240; i++) {
-      cluster.machines().forEach(each -> each.delaySyncs(roster().primary().filter(each::is).isPresent() ? ofMillis(150) : Duration.ZERO));
+      cluster
+          .machines()
+          .forEach(
+              each ->
+                  each.delaySyncs(
+                      roster().primary().filter(each::is).isPresent()
+                          ? ofMillis(150)
+                          : Duration.ZERO));
       var _ = cluster.put(s1, "k" + i);
       cluster.runFor(ofMillis(250));
     }
@@ -249,10 +261,15 @@ class SlowMachineTest extends PartitionScenario {
     for (long end = world.nanos() + time.toNanos(); world.nanos() < end; ) {
       long sent = world.nanos();
       byte[] body = put(A, ++stock).replace('\'', '"').getBytes(UTF_8);
- outcomes.add(through.call(service -> service.write(body, null)).whenComplete((_, _) -> times.add(Duration.ofNanos(world.nanos() - sent))));
+      outcomes.add(
+          through
+              .call(service -> service.write(body, null))
+              .whenComplete((_, _) -> times.add(Duration.ofNanos(world.nanos() - sent))));
       cluster.runFor(ofMillis(250));
     }
-    assertThat(outcomes.stream().map(cluster::await)).as("the outcomes").allMatch(Saved.class::isInstance);
+    assertThat(outcomes.stream().map(cluster::await))
+        .as("the outcomes")
+        .allMatch(Saved.class::isInstance);
     return times;
   }
 }

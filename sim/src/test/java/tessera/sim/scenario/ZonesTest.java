@@ -152,7 +152,10 @@ class ZonesTest extends Scenario {
   @ValueSource(booleans = {false, true})
   void soDoesOneThatTookOverBeforeTheDistanceWasMeasuredUnlessItWasNamed(boolean named) {
     startInZones(5, 2);
-    List<Machine> away = cluster.machines().stream().filter(each -> zoneOf(each).equals(zoneOf(cluster.machines().get(1)))).toList();
+    List<Machine> away =
+        cluster.machines().stream()
+            .filter(each -> zoneOf(each).equals(zoneOf(cluster.machines().get(1))))
+            .toList();
     far = away.stream().map(Machine::name).toList();
     takeOver(cluster.standbys().stream().filter(each -> !isFar(each)).findFirst().orElseThrow());
     cluster.runFor(ofSeconds(5));

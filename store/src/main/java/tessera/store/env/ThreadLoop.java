@@ -1,19 +1,19 @@
 package tessera.store.env;
 
-import java.lang.management.ThreadMXBean;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
@@ -34,7 +34,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   public static final int CRASHED = 70;
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
-  private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(2);
 
@@ -172,7 +173,10 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     return new CpuTimes(
         SYSTEM.getProcessCpuTime() / Runtime.getRuntime().availableProcessors(),
         THREADS.getCurrentThreadCpuTime(),
-        flushing.stream().mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId())).filter(nanos -> nanos >= 0).reduce(Long::sum));
+        flushing.stream()
+            .mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId()))
+            .filter(nanos -> nanos >= 0)
+            .reduce(Long::sum));
   }
 
   private Runnable guarded(Runnable task) {
