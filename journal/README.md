@@ -75,6 +75,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Every message names the node that it is for](naming-the-addressee.md)
 - [What a node does about a link that fails](failed-links.md)
 - [Judging a leader by its commits](sick-disks.md)
+- [One owner of health](one-owner-of-health.md)
 
 ## Partitions
 

@@ -72,6 +72,16 @@ public final class DiskHealth {
     return context.space().hasQuota();
   }
 
+  /** How many writes it has refused while its standbys had less room than it has. */
+  public long refusalsForStandbys() {
+    return context.space().refusalsForStandbys();
+  }
+
+  /** The primary has refused a write for this standby's sake, which a raised quota may allow. */
+  public void noteRefusalAbove() {
+    context.space().refused();
+  }
+
   public DiskCapacity capacity() {
     return context.space().capacity();
   }

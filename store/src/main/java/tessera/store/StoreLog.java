@@ -181,11 +181,16 @@ public final class StoreLog {
    * leader, past its {@link CommitLimit}.
    */
   public LogId lastCounted() {
+    return lastCountedUpTo(last());
+  }
+
+  /** The same, if the log ended with this record. */
+  public LogId lastCountedUpTo(LogId end) {
     return identity
-        .commitLimitIn(last().epoch())
-        .filter(limit -> last().position().isAfter(limit) && !committed().position().isAfter(limit))
-        .map(limit -> new LogId(last().epoch(), limit))
-        .orElse(last());
+        .commitLimitIn(end.epoch())
+        .filter(limit -> end.position().isAfter(limit) && !committed().position().isAfter(limit))
+        .map(limit -> new LogId(end.epoch(), limit))
+        .orElse(end);
   }
 
   /** Syncs, off the loop, at least all that is appended now. Calls that overlap share a sync. */

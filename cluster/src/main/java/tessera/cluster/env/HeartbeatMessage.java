@@ -79,12 +79,13 @@ public sealed interface HeartbeatMessage extends Message {
    * How good a parent a node would be, and the primary's word on which zones are far.
    *
    * @param awaitsLargeRecord whether it is in a far zone, into which such a record is crossing
+   * @param refusals the writes that it has refused because its standbys lack the room, if any
    */
   record ParentStatus(
       Condition condition,
       int children,
       List<String> farZones,
-      @Nullable Boolean awaitsLargeRecord) {}
+      @Nullable Boolean awaitsLargeRecord, @Nullable Long refusals) {}
 
   /** Whether a node can take on more work, from the worst to the best. */
   enum Condition {

@@ -20,8 +20,11 @@ public record Pace(long turnNanos, @Nullable Long syncNanos, long linkNanos) {
 
   /** Without the link. A sync that has not been timed is taken to be like the other node's. */
   public long machineNanosBeside(Pace other) {
-    Long sync = syncNanos == null ? other.syncNanos : syncNanos;
-    return turnsNanos() + (sync == null ? 0 : sync);
+    return turnsNanos() + syncNanosOr(other.syncNanosOr(0));
+  }
+
+  public long syncNanosOr(long untimedNanos) {
+    return syncNanos == null ? untimedNanos : syncNanos;
   }
 
   public long machineNanos() {
@@ -33,7 +36,7 @@ public record Pace(long turnNanos, @Nullable Long syncNanos, long linkNanos) {
     return "%d ms for a turn, %d for a sync and %d for a round trip"
         .formatted(
             turnNanos / 1_000_000,
-            (machineNanos() - turnsNanos()) / 1_000_000,
+            syncNanosOr(0) / 1_000_000,
             linkNanos / 1_000_000);
   }
 }

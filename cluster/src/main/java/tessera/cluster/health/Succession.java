@@ -34,6 +34,11 @@ final class Succession {
   /** It must be slower in every poll for this long, which no single sync or pause can make it. */
   private static final Duration SUSTAINED = DiskHealth.HUNG.plusSeconds(1);
 
+  /** That is enough if, even without its syncs, it is this many times over the limit. */
+  private static final Duration BRIEFLY = Duration.ofSeconds(2);
+
+  private static final int GRAVELY = 4;
+
   /** How long it stays if the slowness has moved with the role, and so is that of the load. */
   private static final Duration FUTILE = Duration.ofMinutes(15);
 
@@ -191,7 +196,8 @@ final class Succession {
   }
 
   private boolean isSlow() {
-    return hasLasted(SUSTAINED, noSlowerNanos) && hasLasted(TRIAL, trialBeganNanos);
+    boolean isGrave = ownNanos() - work.pace().syncNanosOr(0) >= GRAVELY * HealthPolicy.SLOW_NANOS;
+    return hasLasted(isGrave ? BRIEFLY : SUSTAINED, noSlowerNanos) && hasLasted(TRIAL, trialBeganNanos);
   }
 
   private boolean mayBeSlow() {

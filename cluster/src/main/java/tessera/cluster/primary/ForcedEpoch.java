@@ -63,6 +63,11 @@ final class ForcedEpoch {
     return over || admittedAt.containsKey(node);
   }
 
+  /** Where the log ended when the epoch was opened. */
+  LogId adopted() {
+    return adopted;
+  }
+
   boolean awaitsOldLease() {
     return !isOldLeaseOver;
   }

@@ -1,5 +1,6 @@
 package tessera.cluster.primary;
 
+import tessera.store.id.LogId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -218,6 +219,13 @@ public final class Primary implements RoleState {
    */
   public boolean isOutrunningAStandby() {
     return backpressure.holdUpWrites();
+  }
+
+  /** The end of the log that its forced epoch began with, if no standby takes that log. */
+  public Optional<LogId> adoptedInVain() {
+    return Optional.ofNullable(forcedEpoch)
+        .filter(_ -> !isListed() && !standbys.isChanging() && commits.ailment().isPresent())
+        .map(ForcedEpoch::adopted);
   }
 
   /** Asks a standby to take over now, which spares writes the wait for this node's silence. */

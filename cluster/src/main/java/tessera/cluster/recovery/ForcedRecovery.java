@@ -467,7 +467,11 @@ public final class ForcedRecovery {
     if (primary.isPresent() && self.epoch().isAfter(before)) {
       result.complete(primary.get().name());
     } else if (isTakingOver()) {
-      self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(before, silentNodes));
+      new OversizedTail(context, roleState, mayGiveUp)
+          .review(
+              () -> self.loop().schedule(RECHECK, () -> awaitPrimaryAfter(before, silentNodes)),
+              () -> callRollAgain(silentNodes),
+              why -> fail(Code.INVALID_REQUEST, why));
     } else if (salvaged && context.fallback().isKept() && roleState.get() instanceof Repairing) {
       // Undoing the salvage would hide this damage again, and the operator could never name it.
       callRollAgain(silentNodes);

@@ -46,7 +46,7 @@ final class ParentSelector {
 
   /** What is assumed of a parent before its first probe reply. */
   private static final ParentStatus UNSTATED =
-      new ParentStatus(Condition.FIT, RelayTree.DEGREE, List.of(), false);
+      new ParentStatus(Condition.FIT, RelayTree.DEGREE, List.of(), false, null);
 
   private final LocalNode self;
   private final ReparentBackoff backoff;
@@ -89,6 +89,10 @@ final class ParentSelector {
 
     if (ofParent.children() <= RelayTree.DEGREE) {
       uncrowdedAt = self.now();
+    }
+    Long refusals = probeReply.parentStatus().refusals();
+    if (refusals != null && !refusals.equals(ofParent.refusals())) {
+      self.store().disk().noteRefusalAbove();
     }
     ofParent = probeReply.parentStatus();
     heardFromParentAt = self.now();

@@ -1,5 +1,10 @@
 package tessera.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import tessera.store.write.WriteOutcome.Saved;
+import tessera.store.id.LogId;
+import tessera.index.Refusal;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -26,19 +31,26 @@ class RecoveryPastCommitLimitTest extends Scenario {
   private static final Tuning SMALL_MARGIN =
       new Tuning(ofMillis(10), 512 << 10, 16 << 10, 4, 1 << 20);
 
-  @BeforeEach
+  private LogId batch;
+
+ @BeforeEach
   void startWithASmallMargin() {
     start(Layout.of(5).with(SMALL_MARGIN));
   }
 
   private void stopThePrimaryWithABatchPastItsLimit() {
+    stopThePrimaryWithABatchPastItsLimit(100);
+  }
+
+  private void stopThePrimaryWithABatchPastItsLimit(int lines) {
     r.kill();
     drop(sentTo(p).and(carrying(Ack.class)));
-    var _ = p.call(node -> node.write(largeBatch(), null));
+    var _ = p.call(node -> node.write(largeBatch(lines), null));
     cluster.runFor(ofMillis(300));
     assertThat(p.store().log().lastCounted()).isLessThan(p.store().log().last());
-    p.kill();
-    cluster.heal();
+    batch = p.store().log().last();
+ p.kill();
+ cluster.heal();
   }
 
   @ParameterizedTest
@@ -51,6 +63,47 @@ class RecoveryPastCommitLimitTest extends Scenario {
     recoverWithout(throughItsHolder ? p : r, s1, s2, s3);
 
     assertRecoversWith("k0");
+  }
+
+  @Test
+  void itIsDroppedIfItFitsNoStandbyAndNoOtherNodeHasLed() {
+    stopThePrimaryWithABatchPastItsLimit(2000);
+    loseTheStandbysAndLeaveAQuota();
+
+    recoverWithout(p, s1, s2, s3);
+
+    assertGoesOnWithoutTheBatch();
+  }
+
+  @Test
+  void afterALaterPrimaryTheOperatorMustNameIt() {
+    stopThePrimaryWithABatchPastItsLimit(2000);
+    cluster.await("it is committed", () -> !roster().lists(p.name()));
+    boot(p);
+    drop(logTo(p));
+    cluster.await("its holder is a standby", () -> roster().lists(p.name()));
+    loseTheStandbysAndLeaveAQuota();
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> recoverWithout(p, s1, s2, s3))
+        .withMessageContaining("last-batches");
+    assertThat(p.store().log().lastCountedUpTo(batch)).isLessThan(batch);
+    assertThat(p.store().log().contains(batch)).isTrue();
+
+    cluster.await(p.call(service -> service.forceRecovery(Set.of(s1.name(), s2.name(), s3.name(), "last-batches"))));
+    assertGoesOnWithoutTheBatch();
+  }
+
+  private void loseTheStandbysAndLeaveAQuota() {
+    Stream.of(s1, s2, s3).forEach(Machine::kill);
+    r.disk().setQuota(200 << 10);
+    boot(p, r);
+  }
+
+  private void assertGoesOnWithoutTheBatch() {
+    assertThat(cluster.await(p.call(node -> node.write("{\"delete\":{\"id\":\"none\"}}".getBytes(UTF_8), null)))).isInstanceOf(Saved.class);
+    assertThat(cluster.holds(p, "first")).isTrue();
+    assertThat(cluster.holds(p, "k0")).isFalse();
   }
 
   @Test
@@ -82,9 +135,9 @@ class RecoveryPastCommitLimitTest extends Scenario {
     assertRecoversWith("k0");
   }
 
-  private static byte[] largeBatch() {
+  private static byte[] largeBatch(int lines) {
     var random = new SplittableRandom(1);
-    return IntStream.range(0, 100)
+    return IntStream.range(0, lines)
         .mapToObj(
             id ->
                 "{\"put\":{\"id\":\"k%d\",\"details\":\"%s\"}}"

@@ -66,6 +66,16 @@ class SlowMachineTest extends PartitionScenario {
   }
 
   @Test
+  void aLeaderThatHardlyGetsACoreHandsOverSooner() {
+    settle(3, 1);
+
+    p.loop().starve(ofMillis(200));
+    cluster.runFor(ofSeconds(7));
+
+    assertThat(cluster.primary()).as("the primary").isNotEqualTo(p);
+  }
+
+  @Test
   void aLeaderWhoseFlushHangsIsReplaced() {
     settle(3, 1);
 

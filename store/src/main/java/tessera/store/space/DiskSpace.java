@@ -51,7 +51,8 @@ public final class DiskSpace {
   /** The part of the free space that such a standby lacks. */
   private long withheldBytes;
 
-  private long logBytes;
+  private long refusalsForStandbys;
+ private long logBytes;
   private DiskCapacity capacity = new DiskCapacity(0, 0);
   private boolean createsFiles = true;
   private boolean spent;
@@ -372,10 +373,16 @@ public final class DiskSpace {
 
   /** Notes that a write was not even tried, for lack of room. */
   public void refused() {
+ refusalsForStandbys += withheldBytes > 0 ? 1 : 0;
     if (hasQuota()) {
       ranOut = true;
       refusedBelowBytes = freeBytes + marginBytes;
     }
+  }
+
+  /** How many writes it has refused while its standbys had less room than it has. */
+  public long refusalsForStandbys() {
+    return refusalsForStandbys;
   }
 
   public void forgetRefusal() {
