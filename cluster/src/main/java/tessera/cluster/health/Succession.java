@@ -34,7 +34,7 @@ final class Succession {
   /** It must be slower in every poll for this long, which no single sync or pause can make it. */
   private static final Duration SUSTAINED = DiskHealth.HUNG.plusSeconds(1);
 
-  /** That is enough if, even without its syncs, it is this many times over the limit. */
+  /** This is enough if it is several times over the limit, and not by one long sync. */
   private static final Duration BRIEFLY = Duration.ofSeconds(2);
 
   private static final int GRAVELY = 4;
@@ -196,7 +196,8 @@ final class Succession {
   }
 
   private boolean isSlow() {
-    boolean isGrave = ownNanos() - work.pace().syncNanosOr(0) >= GRAVELY * HealthPolicy.SLOW_NANOS;
+    long doubtfulNanos = work.mayRestOnOneSync() ? work.pace().syncNanosOr(0) : 0;
+    boolean isGrave = ownNanos() - doubtfulNanos >= GRAVELY * HealthPolicy.SLOW_NANOS;
     return hasLasted(isGrave ? BRIEFLY : SUSTAINED, noSlowerNanos) && hasLasted(TRIAL, trialBeganNanos);
   }
 

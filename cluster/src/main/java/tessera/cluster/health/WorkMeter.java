@@ -83,6 +83,12 @@ final class WorkMeter {
     return turns.stream().filter(Turns::wasBusy).count() > SAMPLES / 3;
   }
 
+  /** Whether one sync has taken so long that it fills most of the samples by itself. */
+  boolean mayRestOnOneSync() {
+    long longestNanos = syncs.stream().mapToLong(Sync::tookNanos).max().orElse(0);
+    return longestNanos >= SAMPLES / 2 * HealthPolicy.SAMPLE.toNanos();
+  }
+
   /** Whether a flush has been under way for so long without any work being done on it. */
   boolean hasFlushHungFor(Duration time) {
     return self.passed(time, flushMovedAt);

@@ -92,6 +92,6 @@ final class OversizedTail {
   private boolean wasLastToLead() {
     return self.roster().members().stream()
         .limit(1)
-        .anyMatch(last -> last.hasAddress() && last.diskId() == self.member().diskId());
+        .anyMatch(last -> last.diskId() == self.member().diskId() && !self.roster().listsOnlyADisk());
   }
 }

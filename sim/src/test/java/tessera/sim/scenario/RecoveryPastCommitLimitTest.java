@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import tessera.store.write.WriteOutcome;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import tessera.store.write.WriteOutcome.Saved;
 import tessera.store.id.LogId;
@@ -68,7 +69,9 @@ class RecoveryPastCommitLimitTest extends Scenario {
   @Test
   void itIsDroppedIfItFitsNoStandbyAndNoOtherNodeHasLed() {
     stopThePrimaryWithABatchPastItsLimit(2000);
-    loseTheStandbysAndLeaveAQuota();
+    Stream.of(s1, s2, s3).forEach(Machine::kill);
+ r.disk().setQuota(200 << 10);
+ boot(p, r);
 
     recoverWithout(p, s1, s2, s3);
 
@@ -77,31 +80,30 @@ class RecoveryPastCommitLimitTest extends Scenario {
 
   @Test
   void afterALaterPrimaryTheOperatorMustNameIt() {
+    var old = s1.backup();
     stopThePrimaryWithABatchPastItsLimit(2000);
-    cluster.await("it is committed", () -> !roster().lists(p.name()));
-    boot(p);
-    drop(logTo(p));
-    cluster.await("its holder is a standby", () -> roster().lists(p.name()));
-    loseTheStandbysAndLeaveAQuota();
+    cluster.await("it is committed", () -> !roster().lists(p.name()) && roster().lists(s1.name()));
+    Stream.of(s1, s2, s3).forEach(Machine::kill);
+    s1.rollBack(old);
+    s1.disk().setQuota(200 << 10);
+    boot(p, s1);
 
     assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> recoverWithout(p, s1, s2, s3))
+        .isThrownBy(() -> recoverWithout(p, s2, s3, r))
         .withMessageContaining("last-batches");
     assertThat(p.store().log().lastCountedUpTo(batch)).isLessThan(batch);
     assertThat(p.store().log().contains(batch)).isTrue();
 
-    cluster.await(p.call(service -> service.forceRecovery(Set.of(s1.name(), s2.name(), s3.name(), "last-batches"))));
+    cluster.await(p.call(service -> service.forceRecovery(Set.of(r.name(), s2.name(), s3.name(), "last-batches"))));
     assertGoesOnWithoutTheBatch();
   }
 
-  private void loseTheStandbysAndLeaveAQuota() {
-    Stream.of(s1, s2, s3).forEach(Machine::kill);
-    r.disk().setQuota(200 << 10);
-    boot(p, r);
-  }
+  
 
   private void assertGoesOnWithoutTheBatch() {
-    assertThat(cluster.await(p.call(node -> node.write("{\"delete\":{\"id\":\"none\"}}".getBytes(UTF_8), null)))).isInstanceOf(Saved.class);
+    byte[] delete = "{\"delete\":{\"id\":\"none\"}}".getBytes(UTF_8);
+    WriteOutcome outcome = cluster.await(p.call(node -> node.write(delete, null)));
+    assertThat(outcome).isInstanceOf(Saved.class);
     assertThat(cluster.holds(p, "first")).isTrue();
     assertThat(cluster.holds(p, "k0")).isFalse();
   }
