@@ -85,7 +85,8 @@ public sealed interface HeartbeatMessage extends Message {
       Condition condition,
       int children,
       List<String> farZones,
-      @Nullable Boolean awaitsLargeRecord, @Nullable Long refusals) {}
+      @Nullable Boolean awaitsLargeRecord,
+      @Nullable Long refusals) {}
 
   /** Whether a node can take on more work, from the worst to the best. */
   enum Condition {

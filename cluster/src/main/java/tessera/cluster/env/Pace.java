@@ -34,9 +34,6 @@ public record Pace(long turnNanos, @Nullable Long syncNanos, long linkNanos) {
   @Override
   public String toString() {
     return "%d ms for a turn, %d for a sync and %d for a round trip"
-        .formatted(
-            turnNanos / 1_000_000,
-            syncNanosOr(0) / 1_000_000,
-            linkNanos / 1_000_000);
+        .formatted(turnNanos / 1_000_000, syncNanosOr(0) / 1_000_000, linkNanos / 1_000_000);
   }
 }

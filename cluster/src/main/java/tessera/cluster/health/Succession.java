@@ -198,7 +198,8 @@ final class Succession {
   private boolean isSlow() {
     long doubtfulNanos = work.mayRestOnOneSync() ? work.pace().syncNanosOr(0) : 0;
     boolean isGrave = ownNanos() - doubtfulNanos >= GRAVELY * HealthPolicy.SLOW_NANOS;
-    return hasLasted(isGrave ? BRIEFLY : SUSTAINED, noSlowerNanos) && hasLasted(TRIAL, trialBeganNanos);
+    return hasLasted(isGrave ? BRIEFLY : SUSTAINED, noSlowerNanos)
+        && hasLasted(TRIAL, trialBeganNanos);
   }
 
   private boolean mayBeSlow() {

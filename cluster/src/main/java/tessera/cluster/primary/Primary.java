@@ -1,6 +1,5 @@
 package tessera.cluster.primary;
 
-import tessera.store.id.LogId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +37,7 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.store.Store;
 import tessera.store.config.Config;
+import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;

@@ -62,7 +62,11 @@ final class OversizedTail {
   /** The record before the tail, if the forced epoch is stuck with one. */
   private Optional<LogId> lastCounted() {
     return roleState.get() instanceof Primary primary
-        ? primary.adoptedInVain().flatMap(end -> Optional.of(log.lastCountedUpTo(end)).filter(counted -> !counted.equals(end)))
+        ? primary
+            .adoptedInVain()
+            .flatMap(
+                end ->
+                    Optional.of(log.lastCountedUpTo(end)).filter(counted -> !counted.equals(end)))
         : Optional.empty();
   }
 
@@ -79,19 +83,23 @@ final class OversizedTail {
   private void end(LogId counted, Runnable ifDropped, Consumer<String> ifKept) {
     context.transitions().stepDown("no standby has room for the records after " + counted);
     if (wasLastToLead() || mayGiveUp.contains(NAME)) {
-      LOG.warn("Dropping the records after {}, which this node logged and never committed", counted);
+      LOG.warn(
+          "Dropping the records after {}, which this node logged and never committed", counted);
       log.truncateAfter(counted.position());
       ifDropped.run();
     } else {
       ifKept.accept(
           "no standby has room for the last batches in the log of %s, which a later primary may have acknowledged. Add space and try again; or, to go on without them, add %s"
-              .formatted(self.name(), ForcedRecovery.option(Stream.concat(mayGiveUp.stream(), Stream.of(NAME)))));
+              .formatted(
+                  self.name(),
+                  ForcedRecovery.option(Stream.concat(mayGiveUp.stream(), Stream.of(NAME)))));
     }
   }
 
   private boolean wasLastToLead() {
     return self.roster().members().stream()
         .limit(1)
-        .anyMatch(last -> last.diskId() == self.member().diskId() && !self.roster().listsOnlyADisk());
+        .anyMatch(
+            last -> last.diskId() == self.member().diskId() && !self.roster().listsOnlyADisk());
   }
 }

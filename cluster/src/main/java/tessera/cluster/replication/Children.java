@@ -173,8 +173,8 @@ public final class Children {
   private void answer(Member from, long probe) {
     Child child = children.get(from);
     LogSource above = source.get();
- long refusals = self.store().disk().refusalsForStandbys();
- long session = child == null ? 0 : child.session();
+    long refusals = self.store().disk().refusalsForStandbys();
+    long session = child == null ? 0 : child.session();
     boolean room = child != null || (children.size() < MOST && !isBetterFedByAChild(from));
     // However busy the primary is, the top of the tree has nowhere else to go.
     var parentStatus =
@@ -182,7 +182,8 @@ public final class Children {
             above.leads() ? Condition.FIT : condition.get(),
             children.size(),
             self.farZones(),
-            self.isFar(self.member()) && above.awaitsLargeRecord(), refusals == 0 ? null : refusals);
+            self.isFar(self.member()) && above.awaitsLargeRecord(),
+            refusals == 0 ? null : refusals);
     self.send(
         from,
         new ProbeReply(

@@ -1,20 +1,16 @@
 package tessera.sim.scenario;
 
-import tessera.store.write.WriteOutcome;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import tessera.store.write.WriteOutcome.Saved;
-import tessera.store.id.LogId;
-import tessera.index.Refusal;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,9 +19,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.env.LogMessage.Ack;
+import tessera.index.Refusal;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.Tuning;
+import tessera.store.id.LogId;
+import tessera.store.write.WriteOutcome;
+import tessera.store.write.WriteOutcome.Saved;
 
 /** A later primary may have committed what an old one holds past its limit. */
 class RecoveryPastCommitLimitTest extends Scenario {
@@ -34,7 +34,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
 
   private LogId batch;
 
- @BeforeEach
+  @BeforeEach
   void startWithASmallMargin() {
     start(Layout.of(5).with(SMALL_MARGIN));
   }
@@ -50,8 +50,8 @@ class RecoveryPastCommitLimitTest extends Scenario {
     cluster.runFor(ofMillis(300));
     assertThat(p.store().log().lastCounted()).isLessThan(p.store().log().last());
     batch = p.store().log().last();
- p.kill();
- cluster.heal();
+    p.kill();
+    cluster.heal();
   }
 
   @ParameterizedTest
@@ -70,8 +70,8 @@ class RecoveryPastCommitLimitTest extends Scenario {
   void itIsDroppedIfItFitsNoStandbyAndNoOtherNodeHasLed() {
     stopThePrimaryWithABatchPastItsLimit(2000);
     Stream.of(s1, s2, s3).forEach(Machine::kill);
- r.disk().setQuota(200 << 10);
- boot(p, r);
+    r.disk().setQuota(200 << 10);
+    boot(p, r);
 
     recoverWithout(p, s1, s2, s3);
 
@@ -94,11 +94,12 @@ class RecoveryPastCommitLimitTest extends Scenario {
     assertThat(p.store().log().lastCountedUpTo(batch)).isLessThan(batch);
     assertThat(p.store().log().contains(batch)).isTrue();
 
-    cluster.await(p.call(service -> service.forceRecovery(Set.of(r.name(), s2.name(), s3.name(), "last-batches"))));
+    cluster.await(
+        p.call(
+            service ->
+                service.forceRecovery(Set.of(r.name(), s2.name(), s3.name(), "last-batches"))));
     assertGoesOnWithoutTheBatch();
   }
-
-  
 
   private void assertGoesOnWithoutTheBatch() {
     byte[] delete = "{\"delete\":{\"id\":\"none\"}}".getBytes(UTF_8);

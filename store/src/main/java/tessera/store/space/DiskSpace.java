@@ -52,7 +52,7 @@ public final class DiskSpace {
   private long withheldBytes;
 
   private long refusalsForStandbys;
- private long logBytes;
+  private long logBytes;
   private DiskCapacity capacity = new DiskCapacity(0, 0);
   private boolean createsFiles = true;
   private boolean spent;
@@ -373,7 +373,7 @@ public final class DiskSpace {
 
   /** Notes that a write was not even tried, for lack of room. */
   public void refused() {
- refusalsForStandbys += withheldBytes > 0 ? 1 : 0;
+    refusalsForStandbys += withheldBytes > 0 ? 1 : 0;
     if (hasQuota()) {
       ranOut = true;
       refusedBelowBytes = freeBytes + marginBytes;
