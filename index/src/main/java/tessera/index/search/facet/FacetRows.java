@@ -9,7 +9,6 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
-import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
@@ -181,13 +180,11 @@ final class FacetRows {
   /** Takes how many ids each doc from one on has, and those of each in turn. */
   private void write(int cell, int start, IntsRefBuilder counts, int[] ids, ValueSets sets) {
     long at = (long) start * rowBytes + (long) cell * CELL_BYTES;
-    IntsRef own = new IntsRef(ids, 0, 0);
-    for (int i = 0; i < counts.length(); i++, at += rowBytes) {
-      own.offset += own.length;
-      own.length = counts.intAt(i);
-      int value = own.length == 0 ? 0 : ids[own.offset] + 1;
-      if (own.length > 1) {
-        int number = sets.numberOf(own);
+    for (int i = 0, from = 0, to; i < counts.length(); i++, from = to, at += rowBytes) {
+      to = from + counts.intAt(i);
+      int value = from == to ? 0 : ids[from] + 1;
+      if (to - from > 1) {
+        int number = sets.numberOf(ids, from, to);
         value = number == ValueSets.NONE ? LEFT_OUT : SET | number;
       }
       memory.set(HALF_WORD, at, (short) value);

@@ -85,9 +85,14 @@ public final class Scores {
     Arrays.sort(sorted);
     int[] shares = shares(Signal.RANK);
     for (int row = 0; row < ranks.length; row++) {
-      int lesser = Arrays.binarySearch(sorted, ranks[row]);
-      while (lesser > 0 && sorted[lesser - 1] == ranks[row]) {
-        lesser--;
+      // A bisection of fixed length, since a processor could not predict its branches.
+      int lesser = 0;
+      for (int length = sorted.length; length > 1; length -= length >>> 1) {
+        long rank = sorted[lesser + (length >>> 1) - 1];
+        long lead = rank - ranks[row];
+        lesser +=
+            (length >>> 1)
+                & (int) ((lead ^ ((rank ^ ranks[row]) & (lead ^ rank))) >> (Long.SIZE - 1));
       }
       shares[row] = share(lesser, ranks.length - 1);
     }
