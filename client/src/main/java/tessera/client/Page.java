@@ -47,6 +47,11 @@ public final class Page {
     return hits().stream().map(hit -> hit.as(type)).toList();
   }
 
+  /** The first matches in the group of the hit at an index. See {@link Query#members}. */
+  public List<Listing> members(int hit) {
+    return json.required("members").required(hit).valueStream().map(Listing::new).toList();
+  }
+
   /**
    * For each hit, its {@code score} and the parts of that, by name. It is empty for a hit that is
    * pinned or beyond the window. See {@link Query#withScores}.

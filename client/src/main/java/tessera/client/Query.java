@@ -209,6 +209,11 @@ public final class Query {
     return with("count_distinct", true);
   }
 
+  /** Asks for {@link Page#members}: up to so many matches of each hit's {@link #distinct} value. */
+  public Query members(int count) {
+    return with("members", count);
+  }
+
   /** Passes over up to 10,000 hits. It has no effect beside {@link #after}. */
   public Query offset(int hits) {
     return with("offset", hits);

@@ -58,6 +58,7 @@ paths:
         - {name: sort, in: query, description: One key or several with commas between them., schema: {type: string}}
         - {name: distinct, in: query, schema: {type: string}}
         - {name: count_distinct, in: query, schema: {type: boolean}}
+        - {name: members, in: query, schema: {type: integer, minimum: 1, maximum: 100}}
         - {name: window, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
         - {name: weights, in: query, description: As JSON., schema: {type: string}}
         - {name: boosts, in: query, description: As JSON., schema: {type: string}}
@@ -1131,6 +1132,11 @@ components:
               type: string
               description: A field, other than text and `id`, of which no two hits share a value, over all pages.
             count_distinct: {type: boolean, description: "With `distinct`, give `distinct_total`."}
+            members:
+              type: integer
+              minimum: 1
+              maximum: 100
+              description: With `distinct`, give up to so many matches of each hit's group. Times `limit`, at most 10,000.
             offset:
               type: integer
               minimum: 0
@@ -1238,7 +1244,11 @@ components:
         total: {$ref: "#/components/schemas/Total"}
         distinct_total:
           $ref: "#/components/schemas/Total"
-          description: The hits of all pages, up to `count_up_to` and at most 10,000.
+          description: The hits of all pages, up to `count_up_to` and at most 1,000,000.
+        members:
+          type: array
+          description: For each hit, the first matches that share its `distinct` value.
+          items: {type: array, items: {$ref: "#/components/schemas/Listing"}}
         corrected: {type: string, description: "With `suggest`, `q` with its typos mended, if it had any."}
         suggestions: {type: array, items: {type: string}, description: What the hits complete `q` to.}
         fallback:

@@ -71,6 +71,11 @@ public final class KeywordColumn {
     }
   }
 
+  /** False if no doc has more than one value. */
+  public boolean isMultiValued() {
+    return starts != null;
+  }
+
   /** How many distinct values the doc with this place has. */
   public int valueCountAt(long place) {
     return starts == null ? Long.signum(place) : lengthOf(place);

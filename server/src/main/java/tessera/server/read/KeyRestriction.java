@@ -35,6 +35,7 @@ final class KeyRestriction {
           "scores",
           "pinned",
           "count_distinct",
+          "members",
           "limit",
           "offset",
           "facet_limit",

@@ -43,6 +43,18 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     return distinct(withPins(scored(matches)));
   }
 
+  /** The first matches that have a hit's least {@code distinct} value. With none, it is alone. */
+  List<Match> members(Match hit, List<Match> matches) {
+    Groups groups = new Groups(request, schema);
+    Object group = groups.groupOf(hit.item());
+    return group instanceof Item
+        ? List.of(hit)
+        : Search.first(
+            request.path("members").asInt(),
+            bySort(request),
+            matches.stream().filter(match -> groups.valuesOf(match.item()).contains(group)));
+  }
+
   private Comparator<Match> bySort(JsonNode sorted) {
     List<String> keys = Json.values(sorted.path("sort")).stream().map(JsonNode::asString).toList();
     Comparator<Match> order = (_, _) -> 0;
@@ -60,6 +72,11 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     Set<Match> inWindow =
         new HashSet<>(
             Search.first(Scoring.window(request, fellBack), bySort(request), matches.stream()));
+    if (request.has("distinct")) {
+      distinct(matches.stream().sorted(bySort(request)), Match::item)
+          .limit(Scoring.window(request, fellBack))
+          .forEach(inWindow::add);
+    }
     for (JsonNode list : request.path("candidates")) {
       Predicate<Item> passes = new Filters(schema).of(list.path("filter"));
       inWindow.addAll(
@@ -103,26 +120,20 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     if (!request.has("distinct")) {
       return all;
     }
-    String name = request.path("distinct").stringValue();
+    return distinct(all.stream().sorted(comparator()), each -> each.match().item()).toList();
+  }
+
+  private <T> Stream<T> distinct(Stream<T> sorted, Function<T, Item> itemOf) {
     Set<Object> seen = new HashSet<>();
-    List<Placed> shown = new ArrayList<>();
-    for (Placed each : all.stream().sorted(comparator()).toList()) {
-      List<?> values = valuesOf(each.match().item(), name);
+    List<T> shown = new ArrayList<>();
+    for (T each : sorted.toList()) {
+      List<?> values = new Groups(request, schema).valuesOf(itemOf.apply(each));
       if (Collections.disjoint(seen, values)) {
         seen.addAll(values);
         shown.add(each);
       }
     }
-    return shown;
-  }
-
-  List<?> valuesOf(Item item, String name) {
-    Field field = schema.field(name).orElse(null);
-    if (field == null || !field.type().isNumeric()) {
-      return new Filters(schema).values(item, name);
-    }
-    BigDecimal number = item.number(field);
-    return number == null ? List.of() : List.of(number.stripTrailingZeros());
+    return shown.stream();
   }
 
   Comparator<Match> by(String key) {

@@ -22,6 +22,7 @@ public record Page(
         List.of(
             "hits",
             "scores",
+            "members",
             "explanations",
             "corrected",
             "suggestions",

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.groupingBy;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +36,7 @@ record Search(
     Function<JsonNode, List<Match>> matcher) {
   private static final int DEFAULT_LIMIT = 20;
   private static final int DEFAULT_COUNT_UP_TO = 1000;
-  private static final int MAX_DISTINCT_TOTAL = 10_000;
+  private static final int MAX_DISTINCT_TOTAL = 1_000_000;
   private static final int DEFAULT_FACET_LIMIT = 10;
 
   /** A request with the members that its {@code preset} stands for. */
@@ -57,11 +56,16 @@ record Search(
     if (request.path("count_distinct").asBoolean(false)) {
       counts.set("distinct_total", total(shown.size(), Math.min(countUpTo(), MAX_DISTINCT_TOTAL)));
     }
-    return after -> page(shown, ordering.comparator(), counts, after);
+    return after ->
+        page(shown, ordering.comparator(), counts, after, hit -> ordering.members(hit, matches));
   }
 
   private Page page(
-      List<Placed> shown, Comparator<Placed> order, ObjectNode counts, @Nullable Place after) {
+      List<Placed> shown,
+      Comparator<Placed> order,
+      ObjectNode counts,
+      @Nullable Place after,
+      Function<Match, List<Match>> members) {
     int limit = request.path("limit").asInt(DEFAULT_LIMIT);
     int offset = after == null ? request.path("offset").asInt(0) : 0;
     Stream<Placed> rest =
@@ -73,6 +77,13 @@ record Search(
     if (request.path("scores").asBoolean(false)) {
       ArrayNode scores = answer.putArray("scores");
       hits.forEach(hit -> scores.add(hit.score()));
+    }
+    if (request.has("members")) {
+      ArrayNode all = answer.putArray("members");
+      hits.forEach(
+          hit ->
+              all.addArray()
+                  .addAll(members.apply(hit.match()).stream().map(this::project).toList()));
     }
     List<Item> items = hits.stream().map(hit -> hit.match().item()).toList();
     if (request.has("suggest")) {
@@ -202,19 +213,6 @@ record Search(
     return ranges;
   }
 
-  /** Its least value of the distinct field, or else itself. */
-  private Object groupOf(Item item) {
-    List<?> values =
-        new Ordering(request, schema, matcher)
-            .valuesOf(item, request.path("distinct").stringValue());
-    return values.isEmpty()
-        ? item
-        : Collections.min(
-            values,
-            Comparator.comparing(
-                value -> value instanceof JsonNode text ? text.asString() : "", Item.BY_UTF8));
-  }
-
   private void addCommonest(String name, JsonNode asked, List<Item> counted, ArrayNode facet) {
     Set<List<Object>> pairs = new HashSet<>();
     counted.stream()
@@ -226,7 +224,8 @@ record Search(
                         .filter(
                             value ->
                                 !asked.path("distinct").asBoolean(false)
-                                    || pairs.add(List.of(value, groupOf(item)))))
+                                    || pairs.add(
+                                        List.of(value, new Groups(request, schema).groupOf(item)))))
         .filter(value -> value.asString().startsWith(asked.path("prefix").asString("")))
         .collect(groupingBy(value -> value, counting()))
         .entrySet()

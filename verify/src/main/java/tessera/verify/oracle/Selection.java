@@ -23,6 +23,7 @@ final class Selection {
 
   private final Vocabulary vocabulary;
   private final Listings listings;
+  private final Groups groups;
   private final Set<String> named;
   private final boolean isWordless;
   private final List<Field> searchedFields;
@@ -57,6 +58,7 @@ final class Selection {
     this.countsWithinFilters = countsWithinFilters;
     this.vocabulary = vocabulary;
     listings = Scoped.of(all, request, schema);
+    groups = new Groups(request, schema);
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
 
@@ -184,7 +186,7 @@ final class Selection {
         listings
             .holding(List.of(), Wanted.cluesOfEach(words), mayLack)
             .filter(item -> (!countsWithinFilters || holdsForAll(item)) && lacked(item) <= mayLack);
-    return having.limit(enough).count() == enough;
+    return groups.count(having, enough) == enough;
   }
 
   private boolean holdsForAll(Item item) {

@@ -48,6 +48,7 @@ final class Wording {
   private final ParsedQuery query;
   private final SynonymRules rules;
   private final Listings listings;
+  private final Groups groups;
   private final List<Field> searchedFields;
   private final List<Wanted> inPlace = new ArrayList<>();
   private final List<Wanted> distinct;
@@ -71,6 +72,7 @@ final class Wording {
       Vocabulary vocabulary,
       Listings listings) {
     this.listings = listings;
+    groups = new Groups(request, schema);
     this.vocabulary = vocabulary;
     analysis = schema.analysis();
     searchedFields = schema.fields().stream().filter(Field::searched).toList();
@@ -102,7 +104,11 @@ final class Wording {
     addSynonyms(asTyped, guesses, false);
     rules.completing(query).forEach(synonym -> add(synonym, true, guesses, false));
 
-    long exact = extended ? countExact(distinct) + listings.unheld().exactMatches() : 1;
+    long exact =
+        extended
+            ? groups.count(havingExactly(distinct, searchedFields), PLENTY)
+                + listings.unheld().exactMatches()
+            : 1;
     boolean typos = request.path("typos").asBoolean(false) && exact < PLENTY;
     boolean most = request.path("match").asString("all").equals("most");
     doubted =
@@ -401,9 +407,11 @@ final class Wording {
     List<Field> headline = searchedFields.stream().filter(Field::headline).toList();
     boolean isCommon =
         listings.unheld().commonWords().contains(word.typed())
-            || countExact(
-                    List.of(word),
-                    word.hasSynonym() || headline.isEmpty() ? searchedFields : headline)
+            || groups.count(
+                    havingExactly(
+                        List.of(word),
+                        word.hasSynonym() || headline.isEmpty() ? searchedFields : headline),
+                    PLENTY)
                 == PLENTY;
     if (!isCommon) {
       uncommon.add(word.typed());
@@ -411,23 +419,21 @@ final class Wording {
     return isCommon;
   }
 
-  private long countExact(List<Wanted> words) {
-    return countExact(words, searchedFields);
-  }
-
-  private long countExact(List<Wanted> words, List<Field> fields) {
+  private Stream<Item> havingExactly(List<Wanted> words, List<Field> fields) {
     return listings
         .holding(List.of(), Wanted.cluesOfEach(words), 0)
-        .map(item -> terms(item, fields))
-        .filter(terms -> words.stream().allMatch(word -> word.isExactlyIn(terms)))
-        .limit(PLENTY)
-        .count();
+        .filter(
+            item -> {
+              List<Term> terms = terms(item, fields);
+              return words.stream().allMatch(word -> word.isExactlyIn(terms));
+            });
   }
 
   /** Whether fewer than so many listings have a word, which is then among the unknown ones. */
   private boolean isRare(Wanted word, int enough) {
     boolean isRare =
-        !listings.unheld().words().contains(word.typed()) && countExact(List.of(word)) < enough;
+        !listings.unheld().words().contains(word.typed())
+            && havingExactly(List.of(word), searchedFields).limit(enough).count() < enough;
     if (isRare) {
       unknown.add(word.typed());
     }

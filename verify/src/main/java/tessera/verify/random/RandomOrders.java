@@ -56,6 +56,9 @@ public final class RandomOrders {
           .forEach(names::add);
       search.put("distinct", names.get(random.nextInt(names.size())));
       search.put("count_distinct", random.nextInt(3) == 0);
+      if (random.nextInt(3) == 0) {
+        search.put("members", 1 + random.nextInt(5));
+      }
     }
     if (random.nextInt(8) == 0) {
       search.put("offset", random.nextInt(1 + (random.nextInt(8) == 0 ? 10_000 : 30)));

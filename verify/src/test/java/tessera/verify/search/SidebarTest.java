@@ -70,8 +70,5 @@ class SidebarTest extends ShopFixture {
     assertRefused(
         "'facets':[{'field':'brand','distinct':true}]",
         "facets: distinct: needs the search's own distinct, whose values it counts");
-    assertRefused(
-        "'distinct':'seller','count_up_to':'all','facets':[{'field':'brand','distinct':true}]",
-        "count_up_to: may be up to 10000 beside a facet with distinct");
   }
 }

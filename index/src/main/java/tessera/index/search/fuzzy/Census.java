@@ -1,6 +1,10 @@
 package tessera.index.search.fuzzy;
 
+import java.util.List;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.index.search.plan.Matches;
 
 /**
  * Says whether the whole catalogue has so many listings of some kind. These answers are all that
@@ -36,6 +40,18 @@ public interface Census {
   interface Counter {
     /** Their number, or any from {@code enough} up to that. */
     long count(int enough);
+  }
+
+  /**
+   * One whose listings can also be read, so that a {@link GroupCensus} can count their groups.
+   *
+   * @param sets ever more of them, each in disjoint parts. The last has all.
+   */
+  record Listed(Counter listings, List<Supplier<Stream<Matches>>> sets) implements Counter {
+    @Override
+    public long count(int enough) {
+      return listings.count(enough);
+    }
   }
 
   boolean hasAtLeast(Question question, Counter own);

@@ -2,6 +2,9 @@ package tessera.index.search.fuzzy;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.index.SearchContext;
 import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
@@ -28,24 +31,53 @@ record HolderCounter(IndexView view, Query query, DocBatch batch, SearchContext 
    * @param inHeadline whether only those count that have it in the headline, if the schema has one
    */
   long count(IntFunction<UnionPostings> holders, boolean inHeadline, int enough) {
-    boolean isConfined = inHeadline && view.schema().fields().stream().anyMatch(Field::headline);
+    boolean isConfined = isConfined(inHeadline);
     long count = 0;
     for (int index = 0; index < view.segments().size() && count < enough; index++) {
       UnionPostings own = holders.apply(index);
       if (!own.isEmpty() && (!isConfined || own.mayHaveHeadline())) {
-        List<DocFilter> filters = isConfined ? List.of(own::keepHeadline) : List.of();
-        count += count(own, filters, view.segments().get(index), (int) (enough - count));
+        count += count(own, isConfined, view.segments().get(index), (int) (enough - count));
       }
     }
     return count;
   }
 
-  private long count(UnionPostings holders, List<DocFilter> filters, LiveSegment live, int enough) {
-    if (!query.isScoped()) {
-      return holders.countLive(live, filters, enough, batch, context);
+  /** Takes what {@link #count} does. */
+  Census.Listed listed(IntFunction<UnionPostings> holders, boolean inHeadline) {
+    Supplier<Stream<Matches>> parts =
+        () ->
+            IntStream.range(0, view.segments().size())
+                .boxed()
+                .flatMap(
+                    index ->
+                        matches(
+                            holders.apply(index),
+                            isConfined(inHeadline),
+                            view.segments().get(index)));
+    return new Census.Listed(enough -> count(holders, inHeadline, enough), List.of(parts));
+  }
+
+  private boolean isConfined(boolean inHeadline) {
+    return inHeadline && view.schema().fields().stream().anyMatch(Field::headline);
+  }
+
+  private long count(UnionPostings holders, boolean isConfined, LiveSegment live, int enough) {
+    return query.isScoped()
+        ? matches(holders, isConfined, live).mapToLong(all -> all.count(enough - 1L, batch)).sum()
+        : holders.countLive(live, filters(holders, isConfined), enough, batch, context);
+  }
+
+  /** At most one part. */
+  private Stream<Matches> matches(UnionPostings holders, boolean isConfined, LiveSegment live) {
+    if (holders.isEmpty() || (isConfined && !holders.mayHaveHeadline())) {
+      return Stream.empty();
     }
-    Requirement hasWord = new Requirement(List.of(holders), filters);
+    Requirement hasWord = new Requirement(List.of(holders), filters(holders, isConfined));
     Plan plan = Planner.plan(view, live, query.unfiltered(), hasWord, batch, context);
-    return plan == null ? 0 : new Matches(plan, context).count(enough - 1L, batch);
+    return plan == null ? Stream.empty() : Stream.of(new Matches(plan, context));
+  }
+
+  private static List<DocFilter> filters(UnionPostings holders, boolean isConfined) {
+    return isConfined ? List.of(holders::keepHeadline) : List.of();
   }
 }

@@ -3,7 +3,9 @@ package tessera.index.search.fuzzy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
@@ -239,7 +241,8 @@ public final class MatchTiers {
   boolean areMatchedExactly(int atLeast) {
     return hasAtLeast(
         new Census.Question(Census.Kind.EXACT_MATCHES, subject(0), atLeast),
-        MatchTiers::countExact);
+        MatchTiers::countExact,
+        matches -> matches.partsLacking(-1));
   }
 
   private List<Near> findNear() {
@@ -287,7 +290,8 @@ public final class MatchTiers {
   private boolean areMatchedLacking(int missing, int atLeast) {
     return hasAtLeast(
         new Census.Question(Census.Kind.NEAR_MATCHES, subject(missing), atLeast),
-        (matches, enough) -> matches.countLacking(missing, enough));
+        (matches, enough) -> matches.countLacking(missing, enough),
+        matches -> matches.partsLacking(missing));
   }
 
   /**
@@ -295,7 +299,9 @@ public final class MatchTiers {
    * without, so it never plans those.
    */
   private boolean hasAtLeast(
-      Census.Question question, ToLongBiFunction<MatchTiers, Integer> counter) {
+      Census.Question question,
+      ToLongBiFunction<MatchTiers, Integer> counter,
+      Function<MatchTiers, Stream<Matches>> parts) {
     Census.Counter own =
         enough -> {
           long count = counter.applyAsLong(this, enough);
@@ -303,7 +309,17 @@ public final class MatchTiers {
               ? count
               : counter.applyAsLong(requested.deciding(), enough);
         };
-    return queryExpansion.census().hasAtLeast(question, own);
+    Census.Listed listed =
+        new Census.Listed(
+            own, List.of(() -> parts.apply(this), () -> parts.apply(requested.deciding())));
+    return queryExpansion.census().hasAtLeast(question, listed);
+  }
+
+  /** With -1, the exact matches. A level is planned only once the stream comes to it. */
+  private Stream<Matches> partsLacking(int mostMissing) {
+    return IntStream.rangeClosed(-1, mostMissing)
+        .boxed()
+        .flatMap(missing -> (missing < 0 ? exact() : matchesOf(level(missing))).stream());
   }
 
   /** Where filters count, a facet that drops one has questions of its own. */

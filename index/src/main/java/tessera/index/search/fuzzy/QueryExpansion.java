@@ -358,7 +358,7 @@ final class QueryExpansion {
         && census.hasAtLeast(
             new Census.Question(
                 Census.Kind.WITNESSES_OF_WORD, Integer.toString(word), MatchTiers.ENOUGH),
-            enough -> countHolders(word, !isOfRule, enough));
+            holders.listed(index -> segments.get(index).exact(word), !isOfRule));
   }
 
   private long countHolders(int word, boolean inHeadline, int enough) {

@@ -3,10 +3,14 @@ package tessera.index.search.gather;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.apache.lucene.util.BytesRef;
 import tessera.index.search.fuzzy.Census;
+import tessera.index.search.fuzzy.GroupCensus;
 
 /**
  * Settles a search's {@link Census} from the partitions' counts, and finds the partitions whose
@@ -14,8 +18,22 @@ import tessera.index.search.fuzzy.Census;
  */
 final class CensusMerge {
   private static final class Sum {
-    long count;
+    final Set<BytesRef> names = new HashSet<>();
+    long unnamed;
+    long listings;
     int wholePartitions;
+
+    void add(PartitionCensus.Tally tally) {
+      names.addAll(tally.names());
+      unnamed += tally.count() - tally.names().size();
+      listings += tally.listings();
+      wholePartitions += tally.isAll() ? 1 : 0;
+    }
+
+    boolean reaches(int atLeast) {
+      return names.size() + unnamed >= atLeast
+          || listings >= (long) GroupCensus.LISTINGS_PER_GROUP * atLeast;
+    }
   }
 
   private final Decisions settled = new Decisions();
@@ -79,16 +97,14 @@ final class CensusMerge {
       }
       for (PartitionCensus.Tally tally : own) {
         if (isNear(tally) == nearMatches && settled.get(tally.question()) == null) {
-          Sum sum = sums.computeIfAbsent(tally.question(), _ -> new Sum());
-          sum.count += tally.count();
-          sum.wholePartitions += tally.isAll() ? 1 : 0;
+          sums.computeIfAbsent(tally.question(), _ -> new Sum()).add(tally);
         }
       }
     }
     sums.forEach(
         (question, sum) -> {
-          if (sum.count >= question.atLeast() || sum.wholePartitions == tallies.size()) {
-            settled.put(question, sum.count >= question.atLeast());
+          if (sum.reaches(question.atLeast()) || sum.wholePartitions == tallies.size()) {
+            settled.put(question, sum.reaches(question.atLeast()));
           }
         });
   }

@@ -2,10 +2,12 @@ package tessera.index.search.gather;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.page.HitSource;
@@ -42,6 +44,10 @@ final class MergedHits implements HitSource<RemoteHit> {
 
     final SortedMap<Integer, RemoteHit> pinned = new TreeMap<>();
     List<RemoteCandidate> candidates = List.of();
+
+    /** By group. Empty until it has been asked for them. */
+    final List<List<RemoteHit>> members = new ArrayList<>(0);
+
     boolean mayHaveMore;
     boolean fellBack;
     SearchAsk.Hits ask = SearchAsk.Hits.NONE;
@@ -61,6 +67,7 @@ final class MergedHits implements HitSource<RemoteHit> {
   private final Share share;
   private final Lane[] lanes;
   private @Nullable SearchAfter start;
+  private boolean hasWindow;
 
   MergedHits(SearchRequest request, Share share) {
     this.request = request;
@@ -82,6 +89,14 @@ final class MergedHits implements HitSource<RemoteHit> {
     lane.hits.addAll(hits);
     lane.mostAtOnce =
         lane.mayHaveMore && hits.size() < ask.count() ? hits.size() : Integer.MAX_VALUE;
+    lane.ask = SearchAsk.Hits.NONE;
+  }
+
+  void readMembers(int partition, SearchAsk.Hits ask, MessageReader reply) {
+    Lane lane = lanes[partition];
+    for (int i = 0; i < ask.groups().size(); i++) {
+      lane.members.add(reply.list(() -> RemoteHit.read(reply, request, false, partition)));
+    }
     lane.ask = SearchAsk.Hits.NONE;
   }
 
@@ -141,7 +156,39 @@ final class MergedHits implements HitSource<RemoteHit> {
 
   @Override
   public WindowRows<RemoteHit> window(int size) {
-    return new MergedWindow(first(size, SkippedValues.NONE, null));
+    return windowOf(first(size, SkippedValues.NONE, null));
+  }
+
+  @Override
+  public WindowRows<RemoteHit> windowOf(List<SortedHit<RemoteHit>> hits) {
+    hasWindow = true;
+    return new MergedWindow(new ArrayList<>(hits));
+  }
+
+  @Override
+  public List<List<RemoteHit>> membersOf(List<BytesRef> groups) {
+    if (lanes[0].members.size() < groups.size()) {
+      Arrays.stream(lanes).forEach(lane -> lane.ask = SearchAsk.Hits.ofGroups(groups));
+      throw new NeedsMore();
+    }
+    return IntStream.range(0, groups.size())
+        .mapToObj(
+            group ->
+                Arrays.stream(lanes)
+                    .flatMap(lane -> lane.members.get(group).stream())
+                    .sorted(Comparator.comparing(RemoteHit::place))
+                    .limit(request.members.orElseThrow())
+                    .toList())
+        .toList();
+  }
+
+  @Override
+  public void rewind(SearchAfter place) {
+    start = place;
+    for (Lane lane : lanes) {
+      lane.hits.clear();
+      lane.mayHaveMore = true;
+    }
   }
 
   @Override
@@ -188,7 +235,7 @@ final class MergedHits implements HitSource<RemoteHit> {
             (int) Math.min(wanted, likely),
             lane.hits.isEmpty() ? start : lane.hits.getLast().place(),
             fewEnough(skipped),
-            request.relevance.isPresent() && start == null,
+            request.relevance.isPresent() && !hasWindow,
             0);
     return false;
   }

@@ -3,7 +3,10 @@ package tessera.index.search.gather;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import org.apache.lucene.util.BytesRef;
 import tessera.index.search.fuzzy.Census;
+import tessera.index.search.fuzzy.GroupCensus;
+import tessera.index.search.plan.GroupCount;
 
 /**
  * A partition's {@link Census}. Where the gatherer has settled nothing yet, it counts its own
@@ -18,15 +21,34 @@ final class PartitionCensus implements Census {
 
   /**
    * @param isAll false if it stopped counting
+   * @param names those of the counted groups that other partitions may have too
+   * @param listings how many the groups have; 0 if it counted listings
    */
-  record Tally(Question question, int count, boolean isAll, boolean assumed) {
+  record Tally(
+      Question question,
+      int count,
+      boolean isAll,
+      boolean assumed,
+      List<BytesRef> names,
+      int listings) {
     void write(MessageWriter out) {
-      Decisions.write(question, out).count(count).flag(isAll).flag(assumed);
+      Decisions.write(question, out)
+          .count(count)
+          .flag(isAll)
+          .flag(assumed)
+          .list(names, out::bytes)
+          .count(listings);
     }
 
     static Tally read(MessageReader in) {
       Question question = Decisions.readQuestion(in);
-      return new Tally(question, in.smallCount(question.atLeast()), in.flag(), in.flag());
+      return new Tally(
+          question,
+          in.smallCount(question.atLeast()),
+          in.flag(),
+          in.flag(),
+          in.list(in::bytes),
+          in.smallCount(Integer.MAX_VALUE));
     }
   }
 
@@ -53,6 +75,29 @@ final class PartitionCensus implements Census {
     if (answer != null) {
       return answer;
     }
+    Tally tally =
+        own instanceof GroupCensus.Groups groups
+            ? tally(question, groups.tally(question.atLeast()))
+            : tally(question, own, byChance);
+    tallies.add(tally);
+    known.put(question, tally.assumed());
+    return tally.assumed();
+  }
+
+  /** A group's listings lie in many partitions, so each has most of the groups. */
+  private static Tally tally(Question question, GroupCount count) {
+    return count.isEnough()
+        ? new Tally(question, question.atLeast(), false, true, List.of(), 0)
+        : new Tally(
+            question,
+            count.groups(),
+            true,
+            2 * count.groups() > question.atLeast(),
+            count.names(),
+            (int) count.listings());
+  }
+
+  private Tally tally(Question question, Counter own, DoubleSupplier byChance) {
     int wanted = question.atLeast();
     int enough = countsFully || wanted <= FEW ? wanted : (int) share.atMost(wanted);
     int count = (int) Math.min(enough, own.count(enough));
@@ -61,9 +106,7 @@ final class PartitionCensus implements Census {
         count == enough
             || (count - 1L) * share.partitions() >= wanted
             || likelyInAll(count, byChance.getAsDouble()) >= wanted;
-    tallies.add(new Tally(question, count, count < enough, assumed));
-    known.put(question, assumed);
-    return assumed;
+    return new Tally(question, count, count < enough, assumed, List.of(), 0);
   }
 
   /**

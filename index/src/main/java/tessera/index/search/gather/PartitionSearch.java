@@ -15,6 +15,7 @@ import tessera.index.SearchProfile;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Window;
 import tessera.index.search.facet.FacetGroup;
+import tessera.index.search.page.GroupWindow;
 import tessera.index.search.page.IndexHits;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.plan.FrequentRanges;
@@ -82,6 +83,9 @@ final class PartitionSearch {
     if (ask.hits().count() > 0) {
       writeHits(ask.hits(), out);
     }
+    if (!ask.hits().groups().isEmpty()) {
+      writeMembers(ask.hits().groups(), out);
+    }
     if (ask.isOpening()) {
       out.flag(source.fellBack());
       writePinned(out);
@@ -102,7 +106,8 @@ final class PartitionSearch {
     if (wanted.areScored() && ask.isOpening()) {
       // The window's size depends on what matches, so the gatherer cannot have known it.
       int window = request.relevance.orElseThrow().window(search.matches.mayLackWords());
-      count = Math.max(count, (int) census.share().atMost(window));
+      int variants = request.distinct.isEmpty() ? 1 : GroupWindow.LIKELY_VARIANTS;
+      count = Math.max(count, (int) census.share().atMost((long) variants * window));
     }
     List<SortedHit<Hit>> sorted = source.first(count, wanted.skipped(), wanted.after());
     List<Hit> hits = sorted.stream().map(SortedHit::hit).toList();
@@ -127,6 +132,13 @@ final class PartitionSearch {
         .sorted(Comparator.comparingLong(i -> -totals[i]))
         .map(hits::get)
         .toList();
+  }
+
+  private void writeMembers(List<BytesRef> groups, MessageWriter out) {
+    for (List<SortedHit<Hit>> members : source.placedMembersOf(groups)) {
+      out.list(members, member -> RemoteHit.write(member.place(0), null, List.of(), out));
+      members.forEach(member -> shown.add(member.hit()));
+    }
   }
 
   private void writePinned(MessageWriter out) {

@@ -51,10 +51,29 @@ record SearchAsk(
    * @param count at least so many, if there are that many
    * @param areScored whether they may lie in the window of relevance
    * @param shown so many of the likeliest come with their listings, which may save a round
+   * @param groups the values whose {@code members} are wanted. Such an ask has a count of 0.
    */
   record Hits(
-      int count, @Nullable SearchAfter after, SkippedValues skipped, boolean areScored, int shown) {
-    static final Hits NONE = new Hits(0, null, SkippedValues.NONE, false, 0);
+      int count,
+      @Nullable SearchAfter after,
+      SkippedValues skipped,
+      boolean areScored,
+      int shown,
+      List<BytesRef> groups) {
+    static final Hits NONE = ofGroups(List.of());
+
+    Hits(
+        int count,
+        @Nullable SearchAfter after,
+        SkippedValues skipped,
+        boolean areScored,
+        int shown) {
+      this(count, after, skipped, areScored, shown, List.of());
+    }
+
+    static Hits ofGroups(List<BytesRef> groups) {
+      return new Hits(0, null, SkippedValues.NONE, false, 0, groups);
+    }
   }
 
   /** With room for the pinned listings and the candidates, which a page may have to pass over. */
@@ -62,7 +81,7 @@ record SearchAsk(
       SearchRequest.MAX_HITS + 200 + Candidates.MAX_HITS + Also.MAX_IDS;
 
   boolean isEmpty() {
-    return counts.isEmpty() && hits.count == 0 && fetched.isEmpty();
+    return counts.isEmpty() && hits.count == 0 && hits.groups.isEmpty() && fetched.isEmpty();
   }
 
   void write(MessageWriter out) {
@@ -70,6 +89,7 @@ record SearchAsk(
         counts.entrySet(), each -> FacetCodec.write(each.getValue(), out.count(each.getKey())));
     out.count(hits.count).optional(hits.after, after -> RemoteHit.writePlace(after, out));
     out.list(hits.skipped.values(), out::bytes).flag(hits.areScored).count(hits.shown);
+    out.list(hits.groups, out::bytes);
     out.flag(isOpening).flag(wantsSynonyms).list(fetched, out::bytes);
     out.optional(piece, own -> own.write(out));
   }
@@ -86,7 +106,11 @@ record SearchAsk(
             in.optional(() -> RemoteHit.readPlace(in, request)),
             new SkippedValues(RemoteHit.readValues(in, request)),
             in.flag() && request.relevance.isPresent(),
-            in.smallCount(MAX_HITS));
+            in.smallCount(MAX_HITS),
+            RemoteHit.readValues(in, request));
+    MalformedMessageException.unless(
+        hits.groups.isEmpty() || request.members.isPresent(),
+        "asks for members that the search does not");
     return new SearchAsk(counts, hits, in.flag(), in.flag(), in.list(in::bytes));
   }
 }

@@ -198,7 +198,7 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
     } catch (MergedHits.NeedsMore _) {
       return List.of();
     }
-    return listings.missingOf(page.hits());
+    return listings.missingOf(page);
   }
 
   private SearchAsk furtherAsk(int partition, List<RemoteHit> missing) {
@@ -249,6 +249,9 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
     }
     if (ask.hits().count() > 0) {
       hits.readHits(partition, ask.hits(), reply);
+    }
+    if (!ask.hits().groups().isEmpty()) {
+      hits.readMembers(partition, ask.hits(), reply);
     }
     if (ask.isOpening()) {
       hits.readOpening(partition, reply);

@@ -19,6 +19,7 @@ import tessera.index.search.collect.Hit;
 import tessera.index.search.explain.Highlight;
 import tessera.index.search.explain.HighlightBudget;
 import tessera.index.search.explain.Hint;
+import tessera.index.search.page.Page;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.result.Fetcher;
@@ -105,11 +106,11 @@ final class ShownListings implements Fetcher<RemoteHit> {
    *
    * @throws tessera.index.Refusal if those that have been are too much already
    */
-  List<RemoteHit> missingOf(List<SortedHit<RemoteHit>> page) {
+  List<RemoteHit> missingOf(Page<RemoteHit> page) {
     List<RemoteHit> missing = new ArrayList<>();
     HighlightBudget budget = new HighlightBudget();
     long sizeBytes = 0;
-    for (SortedHit<RemoteHit> entry : page) {
+    for (SortedHit<RemoteHit> entry : page.hits()) {
       Shown shown = find(entry.hit());
       if (shown == null) {
         missing.add(entry.hit());
@@ -119,7 +120,18 @@ final class ShownListings implements Fetcher<RemoteHit> {
           shown.json.length + (shown.highlight == null ? 0L : shown.highlight.json().length);
       JsonOutput.requireRoomFor(sizeBytes);
       if (shown.highlight != null && missing.isEmpty()) {
-        budget.spendOrRefuse(shown.highlight, page.size());
+        budget.spendOrRefuse(shown.highlight, page.hits().size());
+      }
+    }
+    for (List<RemoteHit> members : page.members()) {
+      for (RemoteHit member : members) {
+        Shown shown = find(member);
+        if (shown == null) {
+          missing.add(member);
+        } else {
+          sizeBytes += shown.json.length;
+          JsonOutput.requireRoomFor(sizeBytes);
+        }
       }
     }
     return missing;

@@ -81,6 +81,11 @@ final class DistinctSequence<H extends Ranked> {
     return hitCount;
   }
 
+  /** Call it before {@link #first}, if it is likely to pass over many hits. */
+  void startWith(int hits) {
+    round = Math.min(MAX_ROUND, hits);
+  }
+
   /** Enough for most first and second pages, unless a few values have most of the listings. */
   static int firstRound(int count, @Nullable SearchAfter after, int counted) {
     return Math.min(MAX_ROUND, Math.max((after == null ? 2 : 4) * count, 2 * counted) + 8);

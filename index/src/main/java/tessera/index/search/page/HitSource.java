@@ -1,9 +1,12 @@
 package tessera.index.search.page;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.memory.HeapBudget;
 import tessera.index.search.collect.Ranked;
+import tessera.index.search.request.SearchAfter;
 
 /**
  * The matches in the order of a request's {@code sort}, with all that a {@link Pager} needs to know
@@ -23,6 +26,25 @@ public interface HitSource<H extends Ranked> extends HitSequence<H> {
 
   /** Its first so many hits, under a {@code sort} of {@code best_match}. */
   WindowRows<H> window(int size);
+
+  /** The same, of some hits that it has given, in their order. */
+  WindowRows<H> windowOf(List<SortedHit<H>> hits);
+
+  /**
+   * For each of some {@code distinct} values, the first hits that have it, as many as {@code
+   * members} says.
+   */
+  List<List<H>> membersOf(List<BytesRef> groups);
+
+  /** Lets the next calls go on from an earlier place, and skip other values. */
+  void rewind(SearchAfter place);
+
+  /**
+   * How many hits {@code distinct} leaves, or any number from enough on, if it need not list them.
+   */
+  default OptionalLong countGroups(int enough, HeapBudget budget) {
+    return OptionalLong.empty();
+  }
 
   /** The {@code distinct} values of the hit at an index. It is quickest when asked for in turn. */
   List<BytesRef> valuesOf(List<SortedHit<H>> hits, int index);

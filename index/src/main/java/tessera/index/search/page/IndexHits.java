@@ -1,15 +1,21 @@
 package tessera.index.search.page;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchProfile;
+import tessera.index.memory.HeapBudget;
+import tessera.index.schema.Field;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Window;
 import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.plan.GroupCount;
 import tessera.index.search.plan.ListingMatcher;
 import tessera.index.search.relevance.Scorer;
 import tessera.index.search.relevance.Scores;
@@ -26,6 +32,9 @@ import tessera.index.segment.LiveSegment;
 
 /** The hits of one index. */
 public final class IndexHits implements HitSource<Hit> {
+  /** Few products have more variants, so one round finds the members of most pages. */
+  private static final int USUAL_GROUP = 16;
+
   private final IndexView view;
   private final SearchRequest request;
   private final MatchSet matches;
@@ -91,6 +100,75 @@ public final class IndexHits implements HitSource<Hit> {
   public WindowRows<Hit> window(int size) {
     Window window = Window.inAnyOrder(size);
     collectors.fill(window, request.sort.getFirst(), matches, null, true);
+    return rowsOf(window);
+  }
+
+  @Override
+  public WindowRows<Hit> windowOf(List<SortedHit<Hit>> hits) {
+    Window window = Window.inAnyOrder(hits.size());
+    hits.forEach(entry -> window.add(entry.hit()));
+    return rowsOf(window);
+  }
+
+  @Override
+  public List<List<Hit>> membersOf(List<BytesRef> groups) {
+    return placedMembersOf(groups).stream()
+        .map(own -> own.stream().map(SortedHit::hit).toList())
+        .toList();
+  }
+
+  /** As {@link #membersOf}, with their keys. Each round searches for the groups that lack some. */
+  public List<List<SortedHit<Hit>>> placedMembersOf(List<BytesRef> groups) {
+    int most = request.members.orElseThrow();
+    Map<BytesRef, List<SortedHit<Hit>>> open = new HashMap<>();
+    List<List<SortedHit<Hit>>> members =
+        groups.stream().map(group -> open.computeIfAbsent(group, _ -> new ArrayList<>())).toList();
+    for (SearchAfter reached = null; !open.isEmpty(); ) {
+      int count = Math.min(SearchRequest.MAX_HITS, open.size() * Math.max(2 * most, USUAL_GROUP));
+      MatchSet own =
+          matches.and(
+              SkippedValues.anyOf(List.copyOf(open.keySet()), request.distinct.orElseThrow()));
+      List<SortedHit<Hit>> read = sort.first(count, own, reached);
+      for (int i = 0; i < read.size(); i++) {
+        for (BytesRef value : valuesOf(read, i)) {
+          List<SortedHit<Hit>> found = open.get(value);
+          if (found != null && found.add(read.get(i)) && found.size() == most) {
+            open.remove(value);
+          }
+        }
+      }
+      if (read.size() < count) {
+        break;
+      }
+      reached = read.getLast().place();
+    }
+    return members;
+  }
+
+  @Override
+  public void rewind(SearchAfter place) {
+    unskipped = matches;
+    skippedCount = 0;
+  }
+
+  /** Where no listing has two values and none is pinned, their order does not matter. */
+  @Override
+  public OptionalLong countGroups(int enough, HeapBudget budget) {
+    Field field = request.distinct.orElseThrow();
+    boolean mayHaveSeveral =
+        !field.type().isNumeric()
+            && view.segments().stream()
+                .anyMatch(live -> live.segment().keywords(field).isMultiValued());
+    if (mayHaveSeveral || request.pins.isPresent()) {
+      return OptionalLong.empty();
+    }
+    GroupCount count =
+        new GroupCount(field, enough, Long.MAX_VALUE, budget.facetBytes(), collectors.batch);
+    var _ = matches.tiers().all().stream().anyMatch(count::add);
+    return count.isTooLarge() ? OptionalLong.empty() : OptionalLong.of(count.groups());
+  }
+
+  private WindowRows<Hit> rowsOf(Window window) {
     return new WindowRows<>() {
       @Override
       public int size() {

@@ -12,6 +12,10 @@ import tessera.index.search.relevance.Score;
  * @param scores by identity, of those hits that a score has placed
  * @param distinctTotal if the request counts the hits of all pages: their number, or any past its
  *     bound
+ * @param members for each hit, if the request asks for them
  */
 public record Page<H extends Ranked>(
-    List<SortedHit<H>> hits, Function<H, @Nullable Score> scores, long distinctTotal) {}
+    List<SortedHit<H>> hits,
+    Function<H, @Nullable Score> scores,
+    long distinctTotal,
+    List<List<H>> members) {}

@@ -1,6 +1,10 @@
 package tessera.index.search.page;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.collect.Ranked;
@@ -16,6 +20,8 @@ public final class Pager<H extends Ranked> {
 
   private final SearchRequest request;
   private final @Nullable SearchAfter after;
+  private final HitSource<H> source;
+  private final HeapBudget budget;
 
   /** Before {@code distinct} leaves any out. */
   private final HitSequence<H> ordered;
@@ -36,10 +42,13 @@ public final class Pager<H extends Ranked> {
       SearchRequest request, @Nullable SearchAfter after, HitSource<H> source, HeapBudget budget) {
     this.request = request;
     this.after = after;
+    this.source = source;
+    this.budget = budget;
     reranked =
         request.relevance.isEmpty()
             ? null
-            : new RerankedSequence<>(source, request.relevance.get());
+            : new RerankedSequence<>(
+                source, request.relevance.get(), request.distinct.isEmpty() ? null : budget);
     HitSequence<H> unpinned = reranked == null ? source : reranked;
     ordered =
         request.pins.isEmpty()
@@ -58,15 +67,35 @@ public final class Pager<H extends Ranked> {
   /** If the source throws because it lacks hits, call this again once it has them. */
   public Page<H> page() {
     List<SortedHit<H>> hits;
+    long distinctTotal = 0;
     if (distinct != null) {
-      hits = distinct.first(count, after, counted);
+      OptionalLong groups =
+          counted > 0 ? source.countGroups(counted, budget) : OptionalLong.empty();
+      hits = distinct.first(count, after, groups.isEmpty() ? counted : 0);
+      distinctTotal = groups.orElse(distinct.hitCount());
     } else {
       hits = count == 0 ? List.of() : ordered.first(count, SkippedValues.NONE, after);
     }
+    List<SortedHit<H>> own = hits.subList(Math.min(offset, hits.size()), hits.size());
     return new Page<>(
-        hits.subList(Math.min(offset, hits.size()), hits.size()),
-        this::scoreOf,
-        distinct == null ? 0 : distinct.hitCount());
+        own, this::scoreOf, distinctTotal, request.members.isEmpty() ? List.of() : membersOf(own));
+  }
+
+  /** A hit with no value is a group by itself. */
+  private List<List<H>> membersOf(List<SortedHit<H>> hits) {
+    List<@Nullable BytesRef> groups = new ArrayList<>(hits.size());
+    List<BytesRef> named = new ArrayList<>(hits.size());
+    for (int i = 0; i < hits.size(); i++) {
+      List<BytesRef> values = source.valuesOf(hits, i);
+      groups.add(values.isEmpty() ? null : values.getFirst());
+      values.stream().limit(1).forEach(named::add);
+    }
+    Iterator<List<H>> found = source.membersOf(named).iterator();
+    List<List<H>> members = new ArrayList<>(hits.size());
+    for (int i = 0; i < hits.size(); i++) {
+      members.add(groups.get(i) == null ? List.of(hits.get(i).hit()) : found.next());
+    }
+    return members;
   }
 
   /**

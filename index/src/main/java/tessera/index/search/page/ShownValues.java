@@ -15,12 +15,17 @@ final class ShownValues {
   private final HeapBudget budget;
   private final BytesRefHash values = new BytesRefHash();
   private long sizeBytes;
+  private boolean hasHitWithSeveral;
 
   /** For each value, how many listings were passed over for it. */
   private int[] repeats = {};
 
   ShownValues(HeapBudget budget) {
     this.budget = budget;
+  }
+
+  boolean hasHitWithSeveral() {
+    return hasHitWithSeveral;
   }
 
   int count() {
@@ -44,6 +49,7 @@ final class ShownValues {
       values.add(value);
       sizeBytes += value.length;
     }
+    hasHitWithSeveral |= own.size() > 1;
     if (values.size() > budget.facetValues() || sizeBytes > budget.facetBytes()) {
       throw TOO_LARGE.because(
           "distinct: this page and those before it may show up to %d values and %d MiB of them"

@@ -25,7 +25,7 @@ public record SkippedValues(List<BytesRef> values) {
     return unshown.andNot(anyOf(values.subList(few, values.size()), field));
   }
 
-  private static Condition anyOf(List<BytesRef> some, Field field) {
+  static Condition anyOf(List<BytesRef> some, Field field) {
     if (!field.type().isNumeric()) {
       return new Condition.Keywords(field, new HashSet<>(some));
     }

@@ -39,6 +39,7 @@ public final class SearchRequest {
           "pinned",
           "distinct",
           "count_distinct",
+          "members",
           "limit",
           "offset",
           "fields",
@@ -50,6 +51,9 @@ public final class SearchRequest {
           "count_up_to");
   private static final int MAX_LIMIT = 1_000;
   private static final int MAX_OFFSET = 10_000;
+  private static final int MAX_MEMBERS = 100;
+  private static final int MAX_MEMBERS_OF_PAGE = 10_000;
+  private static final int MAX_COUNTED_HITS = 1_000_000;
   private static final int MAX_SUGGESTIONS = 20;
 
   private static final List<Order> BEST_MATCH = List.of(new Order.BestMatch());
@@ -60,6 +64,7 @@ public final class SearchRequest {
   // What a shopper's page stays within.
   static final int LIGHT_LIMIT = 200;
   private static final int LIGHT_WINDOW = 500;
+  private static final int LIGHT_MEMBERS = 1_000;
   private static final int LIGHT_OFFSET = 2_000;
   private static final int LIGHT_NEAR_WORDS = 16;
   private static final int LIGHT_VALUES = 200;
@@ -77,6 +82,9 @@ public final class SearchRequest {
 
   /** Present if the hits of all pages are to be counted, up to so many. */
   public final OptionalInt countHitsUpTo;
+
+  /** Present if the answer is to have up to so many matches of each hit's group. */
+  public final Optional<Integer> members;
 
   public final int limit;
   public final int offset;
@@ -141,15 +149,19 @@ public final class SearchRequest {
     int greatestLimit = 0;
     for (Facet facet : facets.orElse(List.of())) {
       greatestLimit = Math.max(greatestLimit, facet.limit());
-      RequestBody.require(
-          facet.groups() == null || countUpTo <= MAX_OFFSET,
-          "count_up_to: may be up to " + MAX_OFFSET + " beside a facet with distinct");
     }
     facetLimit = greatestLimit;
+    members = body.read("members", value -> RequestBody.integer(value, 1, MAX_MEMBERS));
+    RequestBody.require(members.isEmpty() || distinct.isPresent(), "members: needs distinct");
+    RequestBody.require(
+        limit * members.orElse(0) <= MAX_MEMBERS_OF_PAGE,
+        "members: times limit may come to " + MAX_MEMBERS_OF_PAGE);
     boolean countsHits = body.read("count_distinct", RequestBody::flag).orElse(false);
     RequestBody.require(!countsHits || distinct.isPresent(), "count_distinct: needs distinct");
     countHitsUpTo =
-        countsHits ? OptionalInt.of((int) Math.min(countUpTo, MAX_OFFSET)) : OptionalInt.empty();
+        countsHits
+            ? OptionalInt.of((int) Math.min(countUpTo, MAX_COUNTED_HITS))
+            : OptionalInt.empty();
   }
 
   /**
@@ -187,6 +199,7 @@ public final class SearchRequest {
   public boolean isHeavy() {
     return limit > LIGHT_LIMIT
         || offset > LIGHT_OFFSET
+        || limit * members.orElse(0) > LIGHT_MEMBERS
         || relevance
             .filter(scoring -> scoring.window(false) + scoring.candidateCount() > LIGHT_WINDOW)
             .isPresent()
@@ -199,6 +212,7 @@ public final class SearchRequest {
    */
   public boolean readsStoredText() {
     return relevance.isPresent()
+        || members.isPresent()
         || highlight.isPresent()
         || suggest.isPresent()
         || explain.isPresent()

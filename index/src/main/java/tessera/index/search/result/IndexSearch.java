@@ -27,6 +27,7 @@ import tessera.index.search.facet.FacetPart;
 import tessera.index.search.facet.FacetSample;
 import tessera.index.search.facet.ValueLimit;
 import tessera.index.search.fuzzy.Census;
+import tessera.index.search.fuzzy.GroupCensus;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.page.Collectors;
 import tessera.index.search.page.IndexHits;
@@ -63,7 +64,11 @@ public final class IndexSearch implements Fetcher<Hit> {
     this.context = context;
     context.profile().enter(Stage.PLAN);
     context.profile().add(Count.SEGMENTS, view.segments().size());
-    matches = MatchTiers.of(view, request.query, ofCursor, census, buffers.batch, context);
+    Census deciding =
+        request.distinct.isEmpty()
+            ? census
+            : new GroupCensus(census, request.distinct.get(), buffers.batch);
+    matches = MatchTiers.of(view, request.query, ofCursor, deciding, buffers.batch, context);
     ranked = new RankOrder(view, buffers.batch);
     facets = new FacetCollector(view, ranked, buffers.facets, context);
     context.profile().enter(Stage.MATCH);

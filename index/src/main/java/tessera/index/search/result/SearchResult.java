@@ -45,6 +45,13 @@ public record SearchResult<H extends Ranked>(
     if (request.relevance.isPresent() && request.relevance.get().showsScores) {
       writeScores(hits, request.relevance.get(), out);
     }
+    if (request.members.isPresent()) {
+      out.raw(",\"members\":[");
+      for (int i = 0; i < hits.size(); i++) {
+        fetcher.writeListings(page.members().get(i), out.commaUnlessFirst(i), json);
+      }
+      out.raw("]");
+    }
     if (request.highlight.isPresent()) {
       writeHighlights(hits, fetcher, out);
     }
