@@ -54,7 +54,6 @@ public final class Segment {
   private final Packed large;
   private final WrittenNumbers[] numbers;
   private final WrittenNumbers ranks;
-  private final @Nullable OrderRows orderRows;
 
   private final KeywordColumn[] keywords;
   private final TermDictionary dictionary;
@@ -80,7 +79,9 @@ public final class Segment {
     large = Packed.open(contents);
     numbers = openNumbers(contents, schema, size);
     ranks = numbers[schema.rank().ordinal()];
-    orderRows = OrderRows.open(contents);
+    if (bytes.version() >= Headlines.FIRST_FORMAT) {
+      var _ = contents.nextLong(); // Reserved.
+    }
 
     ListContext listContext = new ListContext(bytes, size);
     var _ = contents.nextLong(); // Where format 4 has sorted prefixes, which nothing reads.
@@ -170,8 +171,7 @@ public final class Segment {
 
   /** The sortable value of the rank field, which never rises with the doc. */
   public long rank(int doc) {
-    Objects.checkIndex(doc, size);
-    return orderRows != null ? orderRows.rank(doc) : ranks.get(doc);
+    return ranks.get(Objects.checkIndex(doc, size));
   }
 
   /** Sets {@code into[i]} to the {@link #rank} of {@code batch[i]}. */
@@ -184,17 +184,12 @@ public final class Segment {
    * tessera.index.io.PrefetchBatch#keep}.
    */
   public int loadRank(int doc) {
-    return orderRows != null ? orderRows.load(doc) : ranks.load(doc);
+    return ranks.load(doc);
   }
 
   /** The same for its id: link 0 is where that starts, and link 1 the id itself. */
   public int loadId(int doc, int link) {
     return link == 0 ? ids.loadStart(doc) : ids.loadString(doc);
-  }
-
-  /** The same for what {@link #compareIds} is likely to read besides the rank. */
-  public int loadForTie(int doc, int link) {
-    return orderRows != null ? 0 : loadId(doc, link);
   }
 
   /** Negative if the first listing comes before the second in rank order; 0 for equal keys. */
@@ -205,15 +200,7 @@ public final class Segment {
 
   /** The same, for listings of one rank. */
   public static int compareIds(Segment a, int docA, Segment b, int docB) {
-    boolean hasRows = a.orderRows != null || b.orderRows != null;
-    int byHead = hasRows ? Long.compareUnsigned(a.idHead(docA), b.idHead(docB)) : 0;
-    return byHead != 0 ? byHead : a.ids.compare(docA, b.ids, docB);
-  }
-
-  /** The {@linkplain BytesColumn#head head} of a listing's id. */
-  public long idHead(int doc) {
-    Objects.checkIndex(doc, size);
-    return orderRows != null ? orderRows.head(doc) : ids.head(doc);
+    return a.ids.compare(docA, b.ids, docB);
   }
 
   /**
@@ -316,10 +303,6 @@ public final class Segment {
 
   HashIndex idIndex() {
     return idIndex;
-  }
-
-  @Nullable OrderRows orderRows() {
-    return orderRows;
   }
 
   BytesColumn ids() {

@@ -10,7 +10,7 @@ import tessera.index.listing.CommonBytes;
 
 /**
  * Finds the ranges of a merge's output that its inputs have too: the stored listings, less what
- * patches have changed, the ids, the headlines' tokens and the rows of order.
+ * patches have changed, the ids and the headlines' tokens.
  */
 public final class SharedRanges {
   /** Where each doc of the output came from. */
@@ -24,12 +24,6 @@ public final class SharedRanges {
   @FunctionalInterface
   public interface Visitor {
     void visit(long outputOffset, int input, long inputOffset, int length);
-  }
-
-  /** Where a doc's bytes start in a column, which is where those of the one before end. */
-  @FunctionalInterface
-  private interface Offsets<T> {
-    long of(T column, int doc);
   }
 
   private final List<LiveSegment> inputs;
@@ -62,22 +56,21 @@ public final class SharedRanges {
     for (int doc = 0; doc < output.size(); doc++) {
       visitListing(doc, origins.inputOf(doc), origins.docInInput(doc));
     }
-    visitColumn(Segment::ids, BytesColumn::offsetOf);
-    visitColumn(segment -> segment.headlines().written(), BytesColumn::offsetOf);
-    visitColumn(Segment::orderRows, OrderRows::offsetOf);
+    visitColumn(Segment::ids);
+    visitColumn(segment -> segment.headlines().written());
     return true;
   }
 
   /** A segment's column is null if its file has none. */
-  private <T> void visitColumn(Function<Segment, @Nullable T> columnOf, Offsets<T> offsets) {
-    T merged = columnOf.apply(output);
+  private void visitColumn(Function<Segment, @Nullable BytesColumn> columnOf) {
+    BytesColumn merged = columnOf.apply(output);
     for (int doc = 0; merged != null && doc < output.size(); doc++) {
       int input = origins.inputOf(doc);
-      T source = columnOf.apply(inputs.get(input).segment());
+      BytesColumn source = columnOf.apply(inputs.get(input).segment());
       if (source != null) {
-        long to = offsets.of(merged, doc);
-        long from = offsets.of(source, origins.docInInput(doc));
-        visitor.visit(to, input, from, (int) (offsets.of(merged, doc + 1) - to));
+        long to = merged.offsetOf(doc);
+        long from = source.offsetOf(origins.docInInput(doc));
+        visitor.visit(to, input, from, (int) (merged.offsetOf(doc + 1) - to));
       }
     }
   }

@@ -17,7 +17,6 @@ import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.segment.Headlines;
-import tessera.index.segment.OrderRows;
 import tessera.index.segment.Segment;
 import tessera.index.segment.StoredListings;
 import tessera.index.terms.Term;
@@ -35,7 +34,6 @@ import tessera.index.text.Analysis;
  * headlines  from format 6 on: the {@link Headlines}
  * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
- * order      from format 6 on: the {@link OrderRows}
  * unused     contents only: an offset, at which format 4 had a section
  * words      the {@linkplain PostingsWriter lists} of words
  * keywords   for each keyword field, its lists and its {@linkplain KeywordColumnWriter column}
@@ -83,28 +81,27 @@ public final class SegmentWriter {
     OffHeapLongs starts = OffHeapLongs.allocate(size + 1L, scratch);
     out.describe(Segment.PACKED_VALUES);
     StoredListings.write(out, size, source::stored, starts);
-    OffHeapLongs idHeads = OffHeapLongs.allocate(size, scratch);
-    writeIds(starts, idHeads);
+    writeIds(starts);
     if (out.version() >= Headlines.FIRST_FORMAT) {
       Headlines.write(out, size, source::headline, starts);
     }
     writeLarge();
-    NumericValues ranks = writeNumbers();
-    if (out.version() >= OrderRows.FIRST_FORMAT) {
-      OrderRows.write(out, size, ranks::get, idHeads::get);
+    writeNumbers();
+    if (out.version() >= Headlines.FIRST_FORMAT) {
+      out.describe(0); // Reserved.
     }
     out.describe(out.offset());
     writeTerms(new TermDictionaryWriter(new PostingsWriter(out, size), scratch));
     out.finish();
   }
 
-  private void writeIds(OffHeapLongs starts, OffHeapLongs heads) throws IOException {
+  private void writeIds(OffHeapLongs starts) throws IOException {
     OffHeapBuffer hashes = new OffHeapBuffer(scratch);
     IntFunction<BytesRef> hashedIds =
         doc -> {
           BytesRef id = source.id(doc);
           hashes.addLong(HashIndex.hash(id.bytes, id.offset, id.length));
-          heads.set(doc, OrderRows.headOf(id));
+
           return id;
         };
     BytesColumn.write(out, size, hashedIds, starts);
@@ -127,15 +124,13 @@ public final class SegmentWriter {
     Packed.write(out, size, any ? 1 : 0, doc -> source.isLarge(doc) ? 1 : 0);
   }
 
-  /** Returns the ranks. */
-  private NumericValues writeNumbers() throws IOException {
+  private void writeNumbers() throws IOException {
     NumericValues[] numbers = NumericValues.readAll(source, schema, scratch);
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()) {
         numbers[field.ordinal()].write(out, field.equals(schema.rank()));
       }
     }
-    return numbers[schema.rank().ordinal()];
   }
 
   private void writeTerms(TermDictionaryWriter dictionary) throws IOException {

@@ -111,7 +111,7 @@ final class RankedDocs {
     int sum = 0;
     for (int link = 0; link < 2; link++) {
       for (int i = 0; i < count; i++) {
-        sum += segments[partOf[indexes[i]]].loadForTie(docs[indexes[i]], link);
+        sum += segments[partOf[indexes[i]]].loadId(docs[indexes[i]], link);
       }
     }
     PrefetchBatch.keep(sum);
