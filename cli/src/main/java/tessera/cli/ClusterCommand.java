@@ -57,6 +57,7 @@ final class ClusterCommand {
     @Nullable Path secrets;
 
     @Mixin ClusterOptions options;
+    @Mixin FollowOption follow;
 
     @ArgGroup(exclusive = false)
     @Nullable RestoreOptions backup;
@@ -71,6 +72,12 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      if (backup != null && !follow.addresses.isEmpty()) {
+        throw new CommandFailure("a follower copies its source, and takes no backup");
+      }
+      if (!LocalCluster.exists(directory)) {
+        options.follow(follow.findSource(secrets));
+      }
       Integer partitions = options.partitions;
       if (partitions == null && backup != null) {
         partitions = backup.backup().partitions();
@@ -91,7 +98,9 @@ final class ClusterCommand {
             options.requireAgreement(records.getLast());
           }
         }
-        options.requireAgreement(cluster.startCoordinators(records, timeout));
+        ClusterRecord actual = cluster.startCoordinators(records, timeout);
+        options.requireAgreement(actual);
+        follow.requireAgreement(actual);
         StatusReport.printCluster(cluster.startNodes(timeout), out);
         cluster.leaveRunning();
         out.println("Stop it with: tessera cluster down --dir " + directory);

@@ -29,10 +29,28 @@ final class ClusterOptions {
       names = "--partitions",
       paramLabel = "P",
       description =
-          "Divide the listings among so many groups of nodes. Default: 1, or as the backup.")
+          "Divide the listings among so many groups of nodes. Default: 1, or as the backup or the source.")
   @Nullable Integer partitions;
 
   @Mixin LimitOptions limits = new LimitOptions();
+
+  private @Nullable Source source;
+
+  /** A follower has its source's schema and limits, and unless told otherwise its layout. */
+  void follow(@Nullable Source followed) {
+    if (followed == null) {
+      return;
+    }
+    if (schemaFile != null || !limits.toJson().isEmpty()) {
+      throw new CommandFailure("a follower has the schema and the limits of its source; give none");
+    }
+    source = followed;
+    partitions = Objects.requireNonNullElse(partitions, followed.partitions());
+    Optional<String> objection = followed.objectionToFollowerOf(partitions);
+    if (objection.isPresent()) {
+      throw new CommandFailure(objection.get());
+    }
+  }
 
   /** The first record of a new cluster. */
   ClusterRecord newCluster(int nodesPerDisk) throws IOException {
@@ -48,6 +66,7 @@ final class ClusterOptions {
       throws IOException {
     var config = new Config(schema(Analysis.VERSION).toJson(), limits.orDefaults(nodesPerDisk));
     return new ClusterRecord(clusterId, config, roster)
+        .following(source)
         .forGroup(GroupId.primaryOf(partitions == null ? 1 : partitions));
   }
 

@@ -21,6 +21,7 @@ final class InitCommand implements Callable<Integer> {
   @Mixin CoordinatorOptions coordinators;
 
   @Mixin ClusterOptions options;
+  @Mixin FollowOption follow;
 
   @Option(
       names = "--cluster-id",
@@ -41,16 +42,21 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     insecureOption.permit(coordinators.addresses);
-    ClusterRecord asked =
-        clusterId == null ? options.newCluster(1) : options.inPlaceOfLost(clusterId);
+    insecureOption.permit(follow.addresses);
     var keeper =
         new ClusterRecordStore(coordinators.addresses, coordinators.tls(insecureOption.secrets));
+    if (!follow.addresses.isEmpty() && CoordinatorOptions.await(keeper::read, timeout).isEmpty()) {
+      options.follow(follow.findSource(insecureOption.secrets));
+    }
+    ClusterRecord asked =
+        clusterId == null ? options.newCluster(1) : options.inPlaceOfLost(clusterId);
     ClusterRecord actual = CoordinatorOptions.await(() -> keeper.createIfAbsent(asked), timeout);
     if (clusterId != null && clusterId != actual.clusterId()) {
       throw new CommandFailure(
           "the coordinators already hold cluster " + actual.clusterId() + "; nothing was changed");
     }
     options.requireAgreement(actual);
+    follow.requireAgreement(actual);
     String news =
         clusterId == null
             ? "is ready for its nodes. It serves once " + neededNodes(actual.group())

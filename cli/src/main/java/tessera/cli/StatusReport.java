@@ -40,6 +40,7 @@ final class StatusReport {
             ? "; " + Units.roughly(node.path("free_disk_bytes").asLong()) + " free"
             : "",
         node.path("short_of_disk").asBoolean() ? ", which is too little" : "");
+    printFollowing(node.path("following"), out);
   }
 
   static void printCluster(JsonNode cluster, PrintWriter out) {
@@ -56,6 +57,7 @@ final class StatusReport {
     if (cluster.path("primary").isString() && cluster.path("cannot_fail_over_because").isString()) {
       out.println("  because " + cluster.path("cannot_fail_over_because").asString());
     }
+    printFollowing(cluster.path("following"), out);
     int spare = cluster.path("can_lose_nodes").asInt(0);
     if (spare > 0) {
       out.printf(
@@ -99,6 +101,18 @@ final class StatusReport {
                 + server.path("address").asString()
                 + " is down, or outside a quorum.");
       }
+    }
+  }
+
+  private static void printFollowing(JsonNode following, PrintWriter out) {
+    if (following.isObject()) {
+      JsonNode source = following.path("source_primary");
+      JsonNode lag = following.path("lag_ms");
+      out.printf(
+          "  %s %s%s%n",
+          following.path("copying").asBoolean() ? "is copying" : "follows",
+          source.isString() ? source.asString() : "a source that does not answer",
+          lag.isNumber() ? ", at most " + lag + " ms behind" : "");
     }
   }
 

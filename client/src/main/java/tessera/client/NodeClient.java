@@ -112,6 +112,11 @@ public final class NodeClient implements AutoCloseable {
     return call(Request.json("POST", "/v1/cluster/handover", Reply.JSON.writeValueAsString(body)));
   }
 
+  /** What a new follower of the cluster must know. */
+  public Reply asSource() throws IOException {
+    return call(Request.json("POST", "/v1/cluster/source", "{}"));
+  }
+
   /** Stops the cluster from listing a node that has gone for good. */
   public Reply remove(String name) throws IOException {
     return call(

@@ -111,20 +111,7 @@ final class MessageRouter {
       case Latest latest when !isOwnGroup -> context.latest().answered(latest);
       case HeartbeatMessage.AskVouch _, HeartbeatMessage.Vouch _ ->
           roleState.get().onMessage(from, envelope.message());
-      case Forward write ->
-          parts.admission.take(from.name(), write, reply -> self.send(from, reply));
-      case WriteMessage.Settle request ->
-          parts.admission.take(request, reply -> self.send(from, reply));
-      case WriteMessage.RaiseOffsets request ->
-          parts.admission.take(request, reply -> self.send(from, reply));
-      case Reconfigure request -> parts.admission.take(request, reply -> self.send(from, reply));
-      case WriteMessage.Relay request -> parts.relay.take(request, reply -> self.send(from, reply));
-      case WriteMessage.Wanted answer -> {
-        parts.admission.onWanted(answer);
-        parts.relay.onWanted(answer);
-      }
-      case Forwarded _, Bounced _, WriteMessage.Working _, WriteMessage.AskWanted _ ->
-          parts.writes.onReply(from, envelope.message());
+      case WriteMessage write -> routeWrite(from, write);
       case RoundMessage _ -> {
         if (roleState.get() instanceof Primary leader) {
           leader.onMessage(from, envelope.message());
@@ -168,6 +155,39 @@ final class MessageRouter {
           self.send(from, new Outdated());
         }
       }
+    }
+  }
+
+  /** Another cluster's epochs, rosters and nodes say nothing of this one's. */
+  void routeAcross(Envelope envelope, FollowMessage.Across across) {
+    long own = store.identity().clusterId();
+    if (own == 0 || across.clusterId() != own || envelope.clusterId() == own) {
+      return;
+    }
+    Member from = envelope.from().foreign(envelope.clusterId());
+    self.reachability().onMessage(from, across);
+    switch (across.message()) {
+      // A request crosses once, so that it cannot circle.
+      case WriteMessage.Relay _ -> {}
+      case WriteMessage write -> routeWrite(from, write);
+      default -> parts.link.onMessage(from, across.message());
+    }
+  }
+
+  private void routeWrite(Member from, WriteMessage message) {
+    Consumer<Message> reply = answer -> self.send(from, answer);
+    switch (message) {
+      case Forward write -> parts.admission.take(from.name(), write, reply);
+      case WriteMessage.Settle request -> parts.admission.take(request, reply);
+      case WriteMessage.RaiseOffsets request -> parts.admission.take(request, reply);
+      case Reconfigure request -> parts.admission.take(request, reply);
+      case WriteMessage.Relay request -> parts.relay.take(request, reply);
+      case WriteMessage.Wanted answer -> {
+        parts.admission.onWanted(answer);
+        parts.relay.onWanted(answer);
+      }
+      case Forwarded _, Bounced _, WriteMessage.Working _, WriteMessage.AskWanted _ ->
+          parts.writes.onReply(from, message);
     }
   }
 

@@ -127,6 +127,13 @@ public final class Node implements Network.Listener, AutoCloseable {
     if (closed) {
       return true;
     }
+    if (envelope.message() instanceof FollowMessage.Across across) {
+      boolean isWanted = !addressees.refuses(envelope.from().name(), across.clusterId(), envelope.to());
+      if (isWanted) {
+        router.routeAcross(envelope, across);
+      }
+      return isWanted;
+    }
     if (envelope.clusterId() != store.identity().clusterId()) {
       context.coordination().doubt();
     }
@@ -289,6 +296,7 @@ public final class Node implements Network.Listener, AutoCloseable {
     public void committed() {
       context.children().feedAll();
       context.freshness().update();
+      parts.link.onCommit();
       parts.gatherer.wake();
       parts.reads.wake();
     }

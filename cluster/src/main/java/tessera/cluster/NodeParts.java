@@ -60,6 +60,7 @@ final class NodeParts {
   final WriteRelay relay;
   final StatusCollector statusCollector;
   final AdminRequests admin;
+  final ClusterLink link;
   final Service service;
 
   private final LocalNode self;
@@ -97,6 +98,11 @@ final class NodeParts {
             new GroupAgreement(self, coordination, freshness, roleState));
     reporter = new NodeReporter(context, roleState);
     files = new FileService(self);
+    link =
+        new ClusterLink(
+            context,
+            roleState,
+            new LogExporter(self, freshness, context.children(), files, roleState, onDamage));
     reads = new SnapshotSelector(self, commonSeq, latest);
     gatherer = new Gatherer(context, environment.asks(), reads, health::takesAsks);
     backups = new BackupRouter(self, new BackupSessions(self, reads), poller);
@@ -118,7 +124,7 @@ final class NodeParts {
     admin = new AdminRequests(context, statusCollector, roleState);
 
     service =
-        new NodeService(context, roleState, reads, gatherer, writes, admin, backups, onDamage);
+        new NodeService(context, roleState, reads, gatherer, writes, admin, link, backups, onDamage);
   }
 
   /** Call it once in each {@link #TICK}. */
@@ -144,13 +150,16 @@ final class NodeParts {
       context.latest().tick();
       context.fallback().tick();
       roleState.get().tick();
+      link.tick();
     }
     writes.tick();
   }
 
   /** A builder may lack an acknowledged round, so it passes the question on. */
   private void askLatest(long id) {
-    if (roleState.get().leads() && !self.group().ordersWrites()) {
+    if (link.asksTheSource()) {
+      link.askLatest(id);
+    } else if (roleState.get().leads() && !self.group().ordersWrites()) {
       self.directory().primary().ifPresent(primary -> self.send(primary, new AskLatest(id)));
     } else {
       roleState.get().askLatest(id);

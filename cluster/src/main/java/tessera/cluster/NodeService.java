@@ -36,6 +36,7 @@ record NodeService(
     Gatherer gatherer,
     WriteForwarder writes,
     AdminRequests admin,
+    ClusterLink link,
     BackupService backups,
     Consumer<CorruptDataException> onDamage)
     implements Service {
@@ -109,6 +110,11 @@ record NodeService(
   @Override
   public CompletableFuture<ClusterStatus> cluster() {
     return onLoop(admin::cluster);
+  }
+
+  @Override
+  public CompletableFuture<Source> asSource() {
+    return onLoop(result -> result.completeAsync(link::asSource, Runnable::run));
   }
 
   @Override

@@ -93,7 +93,8 @@ final class AdminHandler {
 
   void cluster(Exchange exchange) {
     Arguments.of(exchange).refuseRest();
-    exchange.respondWhen(service.cluster(), this::describeCluster);
+    exchange.respondWhen(
+        service.cluster().thenCombine(service.status(), this::describeCluster), answer -> answer);
   }
 
   void handOver(Exchange exchange) {
@@ -224,6 +225,7 @@ final class AdminHandler {
             .put("version_bytes", store.versionBytes())
             .put("version_floor", store.versionFloor());
     node.lagMillis().ifPresent(lag -> json.put("lag_ms", lag));
+    FollowerHandler.describe(node, json);
     return Response.json(json);
   }
 
@@ -244,7 +246,7 @@ final class AdminHandler {
     return Response.json(json);
   }
 
-  private Response describeCluster(ClusterStatus cluster) {
+  private Response describeCluster(ClusterStatus cluster, NodeStatus asked) {
     ObjectNode json =
         namingCluster()
             .put("epoch", cluster.epoch().value())
@@ -257,6 +259,7 @@ final class AdminHandler {
     json.set("formats", Json.MAPPER.valueToTree(cluster.formats()));
     json.putPOJO("coordinators", cluster.coordinators());
     json.put("listings", cluster.listings());
+    FollowerHandler.describe(asked, json);
     json.put("partitions", cluster.groups().getFirst().id().partitions());
     ArrayNode summaries = json.putArray("groups");
     Map<String, GroupId> groups = new HashMap<>();

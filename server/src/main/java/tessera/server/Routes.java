@@ -123,6 +123,7 @@ final class Routes implements Application {
     add(ADMIN, "POST", "/v1/cluster/handover", "handover", admin::handOver);
     add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);
     add(ADMIN, "POST", "/v1/cluster/remove", "remove", admin::remove);
+    add(ADMIN, "POST", "/v1/cluster/source", "source", new FollowerHandler(service)::asSource);
 
     var configs = searches.newConfigs();
     var changes = new ConfigChangeHandler(service, configs);

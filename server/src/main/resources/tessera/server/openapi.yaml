@@ -570,6 +570,25 @@ paths:
                   removed: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/cluster/source:
+    post:
+      operationId: describeAsSource
+      tags: [operations]
+      summary: Give what `tessera init --follow` needs
+      responses:
+        "200":
+          description: How a new follower reaches this cluster. Nothing has changed here.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, partitions, peers]
+                properties:
+                  id: {type: string, description: "What its nodes know it by, which after a promotion is not its `cluster_id`."}
+                  partitions: {type: integer}
+                  peers: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/cluster/recover:
     post:
       operationId: recover
@@ -1529,6 +1548,15 @@ components:
         version_floor: {type: integer, format: int64}
         partitions: {type: integer, description: How many the cluster has. The other figures are of this node and its group.}
         short_of_disk: {type: boolean, description: 'As the primary, it would take only deletes.'}
+        following: {$ref: "#/components/schemas/Following"}
+    Following:
+      type: object
+      description: Only in a follower cluster, as the node that answers sees it.
+      required: [copying, source_primary, lag_ms]
+      properties:
+        copying: {type: boolean, description: Whether it has yet to finish its first copy.}
+        source_primary: {type: [string, "null"], description: "The HTTP address of the source's primary, or null if that does not answer."}
+        lag_ms: {$ref: "#/components/schemas/Lag"}
     Cluster:
       type: object
       required: [epoch, primary, can_fail_over, waiting_for, nodes]
@@ -1537,6 +1565,7 @@ components:
         epoch: {type: integer, format: int64}
         primary: {type: [string, "null"]}
         listings: {type: [integer, "null"], format: int64, description: "In all partitions, or null if one has not said."}
+        following: {$ref: "#/components/schemas/Following"}
         partitions: {type: integer}
         groups:
           type: array

@@ -274,7 +274,8 @@ final class FakeService implements Service {
             lagMillis,
             store,
             storage,
-            true));
+            true,
+            null));
   }
 
   @Override

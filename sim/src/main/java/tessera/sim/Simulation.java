@@ -14,6 +14,7 @@ import tessera.sim.world.World;
 public enum Simulation {
   CLUSTER,
   PARTITIONS,
+  FOLLOWERS,
   STORE;
 
   /** How one seed went. Equal seeds give equal fingerprints. */
@@ -44,6 +45,7 @@ public enum Simulation {
     return switch (this) {
       case CLUSTER -> ClusterSimulation.REQUIRED_COVERAGE;
       case PARTITIONS -> PartitionedSimulation.REQUIRED_COVERAGE;
+      case FOLLOWERS -> FollowerSimulation.REQUIRED_COVERAGE;
       case STORE -> StoreSimulation.REQUIRED_COVERAGE;
     };
   }
@@ -52,6 +54,7 @@ public enum Simulation {
     switch (this) {
       case CLUSTER -> ClusterSimulation.run(world);
       case PARTITIONS -> PartitionedSimulation.run(world);
+      case FOLLOWERS -> FollowerSimulation.run(world);
       case STORE -> new StoreSimulation(world).run();
     }
   }

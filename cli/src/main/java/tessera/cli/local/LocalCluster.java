@@ -77,6 +77,10 @@ public final class LocalCluster implements AutoCloseable {
     return open(path, partitions, replicas, basePort, false);
   }
 
+  public static boolean exists(Path path) throws IOException {
+    return ClusterFile.layoutOf(path).isPresent();
+  }
+
   /** A cluster whose servers end when this process does, even if it is killed. */
   public static LocalCluster openTemporary(
       Path path, int partitions, int replicas, @Nullable Integer basePort) throws IOException {

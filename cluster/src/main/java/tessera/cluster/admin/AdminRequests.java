@@ -74,7 +74,12 @@ public final class AdminRequests {
         lagMillis,
         self.store().stats(),
         self.store().storage(),
-        context.coordination().isInTouch());
+        context.coordination().isInTouch(),
+        self.follows()
+            ? new NodeStatus.Following(
+                self.store().lineage().role() == Lineage.Role.COPYING,
+                self.source().workingPrimary().map(Member::http).orElse(null))
+            : null);
   }
 
   public void cluster(CompletableFuture<ClusterStatus> result) {

@@ -16,4 +16,12 @@ public record NodeStatus(
     OptionalLong lagMillis,
     StoreStats store,
     StorageReport inventory,
-    boolean reachesCoordinators) {}
+    boolean reachesCoordinators,
+    @Nullable Following following) {
+  /**
+   * Of a node whose cluster follows another.
+   *
+   * @param sourcePrimary the HTTP address of the source's primary, if that has lately answered
+   */
+  public record Following(boolean isCopying, @Nullable String sourcePrimary) {}
+}

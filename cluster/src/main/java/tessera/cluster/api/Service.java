@@ -92,6 +92,12 @@ public interface Service {
 
   BackupService backups();
 
+  /** What a new follower of this cluster must know. */
+  default CompletableFuture<Source> asSource() {
+    return CompletableFuture.failedFuture(
+        Refusal.Code.INVALID_REQUEST.because("this node is in no cluster"));
+  }
+
   /**
    * Asks the primary to pass its role to the named standby, or to either; gives the new primary's
    * name.

@@ -28,16 +28,27 @@ public sealed interface FollowMessage extends Message {
   record AskNewest(long id) implements FollowMessage {}
 
   /** The end of its committed log, at a time after it was asked. */
-  record Newest(long id, Token token, LogId committed) implements FollowMessage {}
+  record Newest(long id, Token token, StreamPosition end) implements FollowMessage {}
 
-  /** Asks a node to hold its group's image of this round, or else its newest. */
-  record AskCopy(long session, @Nullable Long round) implements FollowMessage {}
+  /**
+   * Asks a node to hold its group's image of this round, or else its newest. It is repeated for as
+   * long as that is needed.
+   */
+  record AskCopy(long session, @Nullable Long round, boolean hasImage) implements FollowMessage {}
 
-  record Copy(long session, Image image, long round) implements FollowMessage {}
+  record Copy(long session, Image image) implements FollowMessage {}
 
-  /** The heartbeat of a stream or a copy, which still needs the log after this position. */
-  record Pulling(long session, LogPosition needed) implements FollowMessage {}
+  /**
+   * Asks for the committed records after a position. It is repeated as the stream's heartbeat.
+   *
+   * @param needed the files of the records after this are still wanted, if it is an earlier one
+   */
+  record Pull(long session, StreamPosition position, @Nullable LogPosition needed)
+      implements FollowMessage {}
 
-  /** The answer, with the merges' outputs that can be copied ahead. */
-  record Exporting(long session, boolean isKnown, List<Blob> offers) implements FollowMessage {}
+  /** Says where the timeline begins, to one that has pulled from its start. */
+  record Start(long session, LogId after) implements FollowMessage {}
+
+  /** The answer to a heartbeat, with the merges' outputs that can be copied ahead. */
+  record Exporting(long session, List<Blob> offers) implements FollowMessage {}
 }

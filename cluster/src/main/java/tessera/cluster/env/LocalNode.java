@@ -102,6 +102,11 @@ public final class LocalNode {
     return directory;
   }
 
+  /** Whether its log shows that another cluster takes the writes. Any thread. */
+  public boolean follows() {
+    return store.lineage().follows();
+  }
+
   /** The cluster that this one follows, if it does. */
   public SourceDirectory source() {
     return source;

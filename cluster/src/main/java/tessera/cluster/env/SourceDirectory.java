@@ -25,7 +25,7 @@ public final class SourceDirectory {
   private final LocalNode self;
   private final IntervalTimer asking;
   private final IntervalTimer askingMembers;
-  private volatile @Nullable Source source;
+  private @Nullable Source source;
   private List<Member> members = List.of();
   private @Nullable Member primary;
   private OptionalLong confirmedAt = OptionalLong.empty();
@@ -42,11 +42,6 @@ public final class SourceDirectory {
 
   void learn(ClusterRecord record) {
     source = record.source();
-  }
-
-  /** Whether this node's cluster follows another. Any thread. */
-  public boolean isFollowed() {
-    return source != null;
   }
 
   public Optional<Source> recorded() {

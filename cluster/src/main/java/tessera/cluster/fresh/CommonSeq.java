@@ -12,7 +12,8 @@ import tessera.store.id.Epoch;
 /**
  * The seq at which this node's clients read, and how far that may be behind. With partitions it is
  * one that all of them have reached. It never falls, and only the cluster's primary vouches for it:
- * a builder's vouch speaks for its own group's log, which may lack an acknowledged round.
+ * a builder's vouch speaks for its own group's log, which may lack an acknowledged round. In a
+ * follower no vouch of its own nodes counts, but only that of the source's primary.
  */
 public final class CommonSeq implements ReadPoint {
   private final LocalNode self;
@@ -25,7 +26,7 @@ public final class CommonSeq implements ReadPoint {
   public CommonSeq(LocalNode self, Freshness ofGroup) {
     this.self = self;
     this.ofGroup = ofGroup;
-    this.ofCluster = new Freshness(self, () -> seq, () -> Epoch.NONE, "reads across partitions");
+    this.ofCluster = new Freshness(self, this::seqLimit, () -> Epoch.NONE, "reads of the whole cluster");
   }
 
   @Override
@@ -36,7 +37,7 @@ public final class CommonSeq implements ReadPoint {
   @Override
   public boolean isServing() {
     return ofGroup.isServing()
-        && (!self.group().isPartitioned() || ofCluster.isServing())
+        && (isVouchedByOwnGroup() || ofCluster.isServing())
         && impasse.isEmpty();
   }
 
@@ -46,12 +47,31 @@ public final class CommonSeq implements ReadPoint {
     // The primary's group may have no leader for just that reason.
     boolean mayBeTheCause = ofGroup.isServing() || self.group().ordersWrites();
     if (now.isEmpty() || !mayBeTheCause || ofCluster.isServing()) {
-      return impasse;
+      return impasse.or(this::sourcesObstacle);
     }
     return Optional.of(
         now.stream()
             .map(String::valueOf)
             .collect(joining(" or ", "no node of partition ", " answers")));
+  }
+
+  private Optional<String> sourcesObstacle() {
+    if (!self.follows() || !ofGroup.isServing() || ofCluster.isServing()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        self.store().lineage().role() == Lineage.Role.COPYING
+            ? "its cluster is still copying its source"
+            : "its cluster is behind its source, or cannot hear it");
+  }
+
+  private boolean isVouchedByOwnGroup() {
+    return !self.group().isPartitioned() && !self.follows();
+  }
+
+  /** Whether its group's leader is the primary that orders the writes. */
+  private boolean isInOwnersGroup() {
+    return self.group().ordersWrites() && !self.follows();
   }
 
   /** Hears which partitions have no node that serves. */
@@ -66,7 +86,7 @@ public final class CommonSeq implements ReadPoint {
 
   /** See {@link Freshness#lagNanos}. */
   public long lagNanos() {
-    return self.group().isPartitioned() ? ofCluster.lagNanos() : ofGroup.lagNanos();
+    return isVouchedByOwnGroup() ? ofGroup.lagNanos() : ofCluster.lagNanos();
   }
 
   /** Hears that this node and one of each partition have a seq. Returns whether it is a new one. */
@@ -86,12 +106,17 @@ public final class CommonSeq implements ReadPoint {
 
   /** The primary's newest vouch, if this node's children have no other way to hear it. */
   public @Nullable FreshnessProof proof() {
-    return self.group().ordersWrites() ? null : ofCluster.proof();
+    return isInOwnersGroup() ? null : ofCluster.proof();
   }
 
-  /** Call it as time passes, if there are partitions. */
+  /** On a primary: the vouch for its builders. */
+  public @Nullable FreshnessProof proofForBuilders() {
+    return isInOwnersGroup() ? ofGroup.proof() : ofCluster.proof();
+  }
+
+  /** Call it as time passes, if there are partitions or a source. */
   public void update() {
-    if (self.group().ordersWrites()) {
+    if (isInOwnersGroup()) {
       ofCluster.takeVouchOf(ofGroup);
     }
     ofCluster.update();

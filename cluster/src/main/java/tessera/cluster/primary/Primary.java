@@ -228,6 +228,11 @@ public final class Primary implements RoleState {
         .map(ForcedEpoch::adopted);
   }
 
+  /** In a follower: what it copies of the source. */
+  public List<SourceStream> streams() {
+    return isListed() ? writer.streams() : List.of();
+  }
+
   /** Asks a standby to take over now, which spares writes the wait for this node's silence. */
   public void abdicate() {
     countedStandbys()
@@ -415,7 +420,7 @@ public final class Primary implements RoleState {
     if (builders.obstacle().isEmpty() && !closed && ageNanos.isPresent() && lease.isHeld()) {
       try (Snapshot newest = store.snapshots().newest()) {
         context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong()));
-        if (self.group().ordersWrites()) {
+        if (self.group().ordersWrites() && !self.follows()) {
           Long round = self.group().isPartitioned() ? store.rounds().committed() : null;
           context
               .latest()

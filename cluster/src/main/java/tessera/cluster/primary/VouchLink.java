@@ -67,7 +67,7 @@ final class VouchLink {
         builder,
         new Vouch(
             ask.id(),
-            context.freshness().proof(),
+            context.commonSeq().proofForBuilders(),
             horizon.ofAllGroups(),
             gossip.forChild().read()));
   }

@@ -67,6 +67,7 @@ public final class BlobFetcher {
   private final LocalNode self;
   private final Blobs blobs;
   private final Supplier<Listener> listener;
+  private final UnaryOperator<Blob> atPeer;
   private final ChunkWindow parentsWindow;
   private final ChunkWindow siblingsWindow;
   private final SiblingSources siblings;
@@ -81,6 +82,13 @@ public final class BlobFetcher {
   private Duration latestWait = Duration.ZERO;
 
   public BlobFetcher(LocalNode self, Blobs blobs, Supplier<Listener> listener) {
+    this(self, blobs, listener, UnaryOperator.identity());
+  }
+
+  /** From a peer that has other names for the files. */
+  public BlobFetcher(
+      LocalNode self, Blobs blobs, Supplier<Listener> listener, UnaryOperator<Blob> atPeer) {
+    this.atPeer = atPeer;
     this.self = self;
     this.blobs = blobs;
     this.listener = listener;
@@ -355,7 +363,7 @@ public final class BlobFetcher {
       while (askedUpTo < limit && !(givesWay && nextAskAt > self.now())) {
         nextAskAt += givesWay ? NANOS_PER_CHUNK : 0;
         firstAskedAt.putIfAbsent(askedUpTo, self.now());
-        self.send(peer, new AskChunk(blob, askedUpTo, byDelta));
+        self.send(peer, new AskChunk(atPeer.apply(blob), askedUpTo, byDelta));
         askedUpTo += Blobs.CHUNK_BYTES;
       }
     }

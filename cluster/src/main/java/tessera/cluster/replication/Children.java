@@ -117,6 +117,10 @@ public final class Children {
     return oldest;
   }
 
+  void noteUse(LogPosition used) {
+    oldestReported = oldestReported == null ? used : oldestReported.min(used);
+  }
+
   public void onFollow(Member from, Follow follow) {
     Child earlier = children.get(from);
     if (earlier == null || earlier.session() < follow.session()) {
@@ -145,7 +149,7 @@ public final class Children {
     if (report != null) {
       LogPosition used = report.oldestUsed();
       if (used != null) {
-        oldestReported = oldestReported == null ? used : oldestReported.min(used);
+        noteUse(used);
       }
       pinGossip.onReport(Objects.requireNonNullElse(report.read(), List.of()));
       silentChildren.onReport(from, report);

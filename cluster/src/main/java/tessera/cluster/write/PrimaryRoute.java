@@ -40,7 +40,7 @@ public final class PrimaryRoute {
   }
 
   void expectWordFrom(Member primary) {
-    if (!primary.equals(awaited) && !primary.name().equals(self.name())) {
+    if (!primary.isForeign() && !primary.equals(awaited) && !primary.name().equals(self.name())) {
       awaited = primary;
       awaitedSince = self.now();
     }

@@ -284,7 +284,7 @@ public final class WriteAdmission {
   }
 
   private Optional<StoreWriter> writer() {
-    return primary.get().flatMap(Primary::writer);
+    return primary.get().flatMap(Primary::writer).filter(_ -> self.store().lineage().takesWrites());
   }
 
   /** Nothing is logged yet, so even a bug in parsing costs only this batch. */

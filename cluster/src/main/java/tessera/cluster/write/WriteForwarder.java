@@ -46,6 +46,9 @@ import tessera.store.write.WriteOutcome;
 public final class WriteForwarder {
   private static final Duration HOLD = Duration.ofSeconds(1);
 
+  /** A follower hears late of its source's new primary, and cannot tell a handover from a failure. */
+  private static final Duration FOLLOWERS_HOLD = Duration.ofSeconds(4);
+
   /** How long a write is held through a handover, which takes seconds when the cores are busy. */
   private static final Duration HANDOVER_HOLD = Timeouts.DEFAULT.handover().heldWrite();
 
@@ -346,6 +349,9 @@ public final class WriteForwarder {
 
   /** A partition without a builder hears no vouches, yet its nodes take writes for the others. */
   private Optional<Member> workingPrimary() {
+    if (self.follows()) {
+      return self.source().workingPrimary();
+    }
     return primary()
         .filter(
             primary ->
@@ -355,7 +361,7 @@ public final class WriteForwarder {
   }
 
   private Optional<Member> primary() {
-    return self.directory().primary().filter(primary -> route.nextHopTo(primary).isPresent());
+    return (self.follows() ? self.source().primary() : self.directory().primary()).filter(primary -> route.nextHopTo(primary).isPresent());
   }
 
   private void send(
@@ -413,7 +419,8 @@ public final class WriteForwarder {
   private void hold(Write write) {
     // A primary that is at work takes no writes only while it is handing over.
     boolean planned = working.isPresent() || wasHandedOver();
-    if (self.passed(planned ? HANDOVER_HOLD : HOLD, write.arrivedAt())) {
+    Duration unplanned = self.follows() ? FOLLOWERS_HOLD : HOLD;
+    if (self.passed(planned ? HANDOVER_HOLD : unplanned, write.arrivedAt())) {
       finish(write, NO_PRIMARY);
     } else {
       held.add(write);

@@ -39,6 +39,13 @@ export function judge(cluster, status, troubles) {
   if (stopped) {
     return [stopped, "bad"];
   }
+  const { following } = status;
+  if (following && !status.serving) {
+    return [following.copying ? "Copying its source" : following.source_primary ? "Catching up with its source" : "Its source does not answer", "bad"];
+  }
+  if (following && cluster.can_fail_over && !troubles) {
+    return [`Following its source, at most ${following.lag_ms} ms behind`, ""];
+  }
   if (!status.serving) {
     return ["This node is catching up", "bad"];
   }

@@ -1,5 +1,6 @@
 package tessera.sim.chaos;
 
+import tessera.sim.world.SimulatedNetwork.Packet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,12 +98,17 @@ final class Storm {
         .network()
         .observe(
             packet -> {
-              if (kind.isInstance(packet.message()) && world.nanos() >= armedAtNanos[0]) {
+              if (kind.isInstance(packet.message()) && isOwn(packet) && world.nanos() >= armedAtNanos[0]) {
                 armedAtNanos[0] = world.nanos() + dice.millis(500, 10_000).toNanos();
                 strikeSoon(
                     0.5, () -> cluster.machine(dice.chance(0.5) ? packet.from() : packet.to()));
               }
             });
+  }
+
+  private boolean isOwn(Packet packet) {
+    List<String> names = cluster.machines().stream().map(Machine::name).toList();
+    return names.contains(packet.from()) && names.contains(packet.to());
   }
 
   /** Ends every fault, and starts every machine. */

@@ -113,7 +113,8 @@ public final class Clients {
           () -> sellers.stream().allMatch(Seller::isDone) && !isAnswerOwed());
       cluster.awaitHealthy();
     }
-    cluster.running().forEach(this::exportEverything);
+    cluster.withPartner().forEach(Cluster::awaitHealthy);
+    market.machines().stream().filter(Machine::isRunning).forEach(this::exportEverything);
     Verdict verdict = check();
     if (!verdict.isClean() || !verdict.coverage().endStateCompared()) {
       throw new Violation(
@@ -147,7 +148,7 @@ public final class Clients {
         return;
       }
       cluster.runFor(Duration.ofSeconds(1));
-      cluster.awaitHealthy();
+      cluster.withPartner().forEach(Cluster::awaitHealthy);
     }
     throw cluster.stuck(machine + " serves no fresh export");
   }
@@ -164,7 +165,7 @@ public final class Clients {
         .synonymChanges()
         .forEach(
             (seq, rules) -> market.history.add(new History.SynonymChange(seq, Json.parse(rules))));
-    for (Machine machine : cluster.machines()) {
+    for (Machine machine : market.machines()) {
       machine
           .startsNanos()
           .forEach(at -> market.history.add(new History.Restart(machine.name(), at)));

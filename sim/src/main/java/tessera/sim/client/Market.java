@@ -111,9 +111,14 @@ final class Market {
             name -> schema.field(name).isEmpty() && Schema.listings().field(name).isPresent());
   }
 
+  /** Clients use a follower as they do its source. */
+  List<Machine> machines() {
+    return cluster.withPartner().stream().flatMap(each -> each.machines().stream()).toList();
+  }
+
   /** Connects to any machine that has a process, even a paused or deposed one. */
   Optional<Visit> visitAny() {
-    List<Machine> up = cluster.machines().stream().filter(Machine::isUp).toList();
+    List<Machine> up = machines().stream().filter(Machine::isUp).toList();
     return up.isEmpty() ? Optional.empty() : Optional.of(visit(dice.pick(up)));
   }
 

@@ -75,13 +75,16 @@ public final class Cluster {
   private final SimulatedCoordinator coordinator;
   private OneHistory history;
   private final Map<SimulatedGroup, OneHistory> partitionHistories = new LinkedHashMap<>();
-  private long clusterId = CLUSTER_ID;
+  private long clusterId;
+  private final String namePrefix;
+  private @Nullable Cluster partner;
   private final SeqJumpsOnlyInDoubt doubts = new SeqJumpsOnlyInDoubt(this);
 
-  private final OneSchema schemas = new OneSchema(this);
-  private final OneThesaurus synonyms = new OneThesaurus(this);
-  private final OneFloor floors = new OneFloor(this);
-  private final ServesWithinLag lag = new ServesWithinLag(this);
+  private final OneSchema schemas;
+  private final OneThesaurus synonyms;
+  private final OneFloor floors;
+  private final ServesWithinLag lag;
+  private final OneStatePerSeq states;
   private final List<SimulatedGroup> groups = new ArrayList<>();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Machine, SimulatedGroup> groupsByMachine = new HashMap<>();
@@ -89,19 +92,33 @@ public final class Cluster {
   private final Map<Invariant, Long> watchedClusters = new HashMap<>();
   private final Map<Invariant, SimulatedGroup> watchedGroups = new HashMap<>();
   private boolean isWithinFaultModel = true;
-  private final List<Limits> limitsAsked = new ArrayList<>();
+  private final List<Limits> limitsAsked;
 
   /** A cluster just after {@code init}, with no node started. */
   public Cluster(World world, Layout layout) {
+    this(world, layout, null);
+  }
+
+  /** A follower shares its source's network, and the invariants of their one history. */
+  private Cluster(World world, Layout layout, @Nullable Cluster source) {
     this.world = world;
     this.layout = layout;
+    partner = source;
+    clusterId = source == null ? CLUSTER_ID : CLUSTER_ID + 1;
+    namePrefix = source == null ? "n" : "f";
+    schemas = source == null ? new OneSchema(this) : source.schemas;
+    synonyms = source == null ? new OneThesaurus(this) : source.synonyms;
+    floors = source == null ? new OneFloor(this) : source.floors;
+    lag = source == null ? new ServesWithinLag(this) : source.lag;
+    states = source == null ? new OneStatePerSeq(this) : source.states;
+    limitsAsked = source == null ? new ArrayList<>() : source.limitsAsked;
     limitsAsked.add(layout.limits());
     Config config = new Config(layout.schema().toJson(), layout.limits());
     GroupId first = GroupId.primaryOf(layout.partitions());
-    network = new SimulatedNetwork(world);
+    network = source == null ? new SimulatedNetwork(world) : source.network;
     coordinator =
         new SimulatedCoordinator(
-            world, new ClusterRecord(CLUSTER_ID, config, Roster.INITIAL).forGroup(first));
+            world, new ClusterRecord(clusterId, config, Roster.INITIAL).following(source == null ? null : source.asSource()).forGroup(first));
     for (GroupId group : first.allGroups()) {
       groups.add(new SimulatedGroup(this, group));
       for (int i = 0; i < layout.nodes(); i++) {
@@ -113,7 +130,9 @@ public final class Cluster {
     groups.forEach(
         group -> invariants.addFirst(within(group, new PassedPrimaryIsIdle(this, group.id()))));
     rounds = new OneOrderOfRounds(this);
-    watchThisCluster(rounds);
+    if (source == null) {
+      watchThisCluster(rounds);
+    }
     invariants.add(within(primaryGroup(), doubts));
     invariants.add(schemas);
     invariants.add(synonyms);
@@ -129,7 +148,7 @@ public final class Cluster {
           partition.id(), roster -> check(clusterId, partition, each -> each.afterRoster(roster)));
     }
     watchThisCluster(lag);
-    invariants.add(new OneStatePerSeq(this));
+    invariants.add(states);
     groups.forEach(group -> invariants.add(within(group, new PinsExpire(this))));
     invariants.add(new FailedSyncIsFatal(this));
     groups.forEach(group -> invariants.add(within(group, new Milestones(this, group.id()))));
@@ -137,9 +156,31 @@ public final class Cluster {
     coordinator.observeShelved(this::afterShelvedRecord);
   }
 
+  /** Machines f1, f2, ... just after {@code init --follow}, with no node started. */
+  public Cluster newFollower(Layout own) {
+    var follower = new Cluster(world, own, this);
+    var owner = new OneOwner(this);
+    invariants.add(owner);
+    follower.invariants.add(owner);
+    partner = follower;
+    return follower;
+  }
+
+  /** Itself, and its follower or its source. */
+  public List<Cluster> withPartner() {
+    return partner == null ? List.of(this) : List.of(this, partner);
+  }
+
+  private Source asSource() {
+    return new Source(
+        clusterId,
+        layout.partitions(),
+        primaryGroup().machines().stream().map(Machine::name).toList());
+  }
+
   private void addMachine(GroupId group) {
     int number = machines.size() + 1;
-    String name = "n" + number;
+    String name = namePrefix + number;
     String zone = layout.zones() == 1 ? "" : "zone" + number % layout.zones();
     var settings =
         new NodeSettings(
@@ -498,12 +539,16 @@ public final class Cluster {
   /** A failure that shows where every node stands. */
   public Violation stuck(String problem) {
     return new Violation(
-        "%s%n  %s%n%s",
+        "%s%n  %s",
         problem,
-        groups.stream()
-            .map(each -> coordinator.describe(each.id()))
-            .collect(Collectors.joining("\n  ")),
-        machines.stream().map(each -> "  " + each.describe()).collect(Collectors.joining("\n")));
+        withPartner().stream().map(Cluster::describe).collect(Collectors.joining("\n  ")));
+  }
+
+  private String describe() {
+    return Stream.concat(
+            groups.stream().map(each -> coordinator.describe(each.id())),
+            machines.stream().map(Machine::describe))
+        .collect(Collectors.joining("\n  "));
   }
 
   void taskInterrupted(Machine machine) {
@@ -522,9 +567,14 @@ public final class Cluster {
     if (machine.store().identity().clusterId() != 0) {
       groupsByMachine.put(machine, group(machine.store().identity().groupId()));
     }
+    boolean hasOwnConfig = machine.store().lineage().role() == Lineage.Role.COPYING;
     check(
         machine.store().identity().clusterId(),
         groupOf(machine),
-        invariant -> invariant.afterTask(machine));
+        invariant -> {
+          if (!hasOwnConfig || !List.of(schemas, synonyms, floors).contains(invariant)) {
+            invariant.afterTask(machine);
+          }
+        });
   }
 }

@@ -28,7 +28,7 @@ final class OneStatePerSeq implements Invariant {
   }
 
   private void check(Machine machine, Token served) {
-    if (served.seq() == 0 && cluster.groupOf(machine).id().isPartitioned()) {
+    if (served.seq() == 0 && machine.store().identity().groupId().isPartitioned()) {
       // Before the first round each group has only its own epochs, and nothing was written.
       return;
     }

@@ -23,6 +23,7 @@ final class ServesWithinLag implements Invariant {
 
   private final List<LagLimit> limits = new ArrayList<>();
   private LogId newest = LogId.START;
+  private long timeline;
   private boolean forced;
 
   ServesWithinLag(Cluster cluster) {
@@ -45,7 +46,7 @@ final class ServesWithinLag implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     long nowNanos = cluster.world().nanos();
-    if (cluster.groupOf(machine).id().ordersWrites()) {
+    if (machine.store().identity().groupId().ordersWrites() && !machine.store().lineage().follows()) {
       noteLimit(machine.store());
     }
     long seq = machine.store().snapshots().readableSeq();
@@ -70,9 +71,13 @@ final class ServesWithinLag implements Invariant {
   }
 
   private void noteLimit(Store store) {
-    if (forced || store.log().committed().compareTo(newest) <= 0 || store.config().isEmpty()) {
+    long ofStore = store.lineage().timeline();
+    boolean isNews =
+        ofStore == timeline ? store.log().committed().compareTo(newest) > 0 : ofStore > timeline;
+    if (forced || !isNews || store.config().isEmpty()) {
       return;
     }
+    timeline = ofStore;
     newest = store.log().committed();
     Duration maxLag = store.config().orElseThrow().limits().maxLag();
     if (limits.isEmpty() || !limits.getLast().maxLag().equals(maxLag)) {

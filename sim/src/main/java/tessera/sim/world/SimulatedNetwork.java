@@ -145,6 +145,8 @@ public final class SimulatedNetwork {
   private final SimulatedAsks asks = new SimulatedAsks(this);
   private Consumer<Packet> observer = _ -> {};
   private long latencyNanos = 200_000;
+  private Predicate<Packet> distant = _ -> false;
+  private long distanceNanos;
 
   public SimulatedNetwork(World world) {
     this.world = world;
@@ -245,6 +247,12 @@ public final class SimulatedNetwork {
 
   public void setLatency(Duration usual) {
     latencyNanos = usual.toNanos();
+  }
+
+  /** These packets always take so much longer, whatever faults come and go. */
+  public void setDistance(Predicate<Packet> chosen, Duration oneWay) {
+    distant = chosen;
+    distanceNanos = oneWay.toNanos();
   }
 
   /** Shows the observer every packet as it is sent. */
@@ -380,7 +388,7 @@ public final class SimulatedNetwork {
     long dueNanos =
         lastArrivalNanos.merge(
             Link.of(packet),
-            world.nanos() + dice.latencyNanos(latencyNanos) + extraNanos,
+            world.nanos() + dice.latencyNanos(latencyNanos) + extraNanos + (distant.test(packet) ? distanceNanos : 0),
             Math::max);
     world.afterNanos(dueNanos - world.nanos(), () -> arrive(packet, reached));
   }

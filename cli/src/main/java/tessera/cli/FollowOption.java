@@ -1,0 +1,53 @@
+package tessera.cli;
+
+import picocli.CommandLine.Option;
+import tessera.client.Credentials;
+import tessera.client.NodeClient;
+import tessera.client.Reply;
+import tessera.cluster.group.Source;
+import tessera.cluster.net.Address;
+
+/** Makes a new cluster the follower of a running one. */
+final class FollowOption {
+  @Option(
+      names = "--follow",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Copy the cluster that has these HTTP addresses, and follow it. It must have the same --secrets.")
+  List<Address> addresses = List.of();
+
+  /** Asks each of the addresses in turn. Null if there are none. */
+  @Nullable Source findSource(@Nullable Path secrets) throws IOException {
+    IOException failure = null;
+    for (Address address : addresses) {
+      try {
+        return ask(address, secrets);
+      } catch (CommandFailure | IOException unanswered) {
+        failure = new IOException("cannot follow " + address, unanswered);
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return null;
+  }
+
+  void requireAgreement(ClusterRecord existing) {
+    if (!addresses.isEmpty() && existing.source() == null) {
+      throw new CommandFailure("the cluster already exists, and is no follower; nothing was changed");
+    }
+  }
+
+  private static Source ask(Address address, @Nullable Path secrets) throws IOException {
+    var node = new TargetNode();
+    node.address = address;
+    node.login = new CredentialOptions();
+    node.login.secrets = secrets;
+    JsonNode answer = node.ask(NodeClient::asSource);
+    return new Source(
+        Long.parseLong(answer.path("id").asString()),
+        answer.path("partitions").asInt(),
+        answer.path("peers").valueStream().map(JsonNode::asString).toList());
+  }
+}

@@ -1,0 +1,137 @@
+package tessera.cluster.follow;
+
+import tessera.store.follow.SourceStream;
+
+/** A node's dealings with another cluster, as a follower or as a source. */
+public final class ClusterLink {
+  private static final Duration UNCONFIRMED = Timeouts.DEFAULT.failover().unconfirmed();
+
+  private final NodeContext context;
+  private final LocalNode self;
+  private final Supplier<RoleState> roleState;
+  private final LogExporter exporter;
+  private final SourceVouches vouches;
+  private final Map<SourceStream, StreamPuller> pullers = new LinkedHashMap<>();
+
+  public ClusterLink(NodeContext context, Supplier<RoleState> roleState, LogExporter exporter) {
+    this.context = context;
+    this.self = context.self();
+    this.roleState = roleState;
+    this.exporter = exporter;
+    this.vouches = new SourceVouches(context);
+  }
+
+  /** Takes what a {@linkplain Member#foreign foreign} node has sent, but for writes. */
+  public void onMessage(Member from, Message message) {
+    switch (message) {
+      case FollowMessage.AskOwner ask ->
+          self.send(
+              from,
+              new FollowMessage.Owner(
+                  self.directory().primary().orElse(null),
+                  isOwner(),
+                  ask.withMembers() ? members() : List.of()));
+      case FollowMessage.AskNewest ask when isOwner() ->
+          context.latest().find(found -> answer(from, ask, found));
+      case FollowMessage.Pull pull -> exporter.onPull(from, pull);
+      case FollowMessage.AskCopy ask -> exporter.onAskCopy(from, ask);
+      case FileMessage.AskChunk ask -> exporter.onAskChunk(from, ask);
+      case LogMessage.Ack ack -> exporter.onAck(from, ack);
+      case LogMessage.Leave(long session) -> exporter.onLeave(from, session);
+      case FollowMessage.Owner owner -> self.source().onOwner(from, owner);
+      case FollowMessage.Newest newest when asksTheSource() -> vouches.onNewest(newest);
+      default -> livePullers().forEach(puller -> puller.onMessage(from, message));
+    }
+  }
+
+  /** What a new follower must know of this cluster. Throws a {@link Refusal} if it can have none. */
+  public Source asSource() {
+    Formats formats =
+        self.store()
+            .config()
+            .filter(_ -> context.freshness().isServing())
+            .orElseThrow(() -> Refusal.Code.LAGGING.because("this node is not serving"))
+            .formats();
+    if (self.follows()) {
+      throw Refusal.Code.INVALID_REQUEST.because("this cluster is a follower; follow its source");
+    }
+    if (!formats.hasLog(Formats.SIXTH_LOG)) {
+      throw Formats.needsThisRelease("a follower");
+    }
+    return new Source(
+        self.store().identity().clusterId(),
+        self.group().partitions(),
+        members().stream()
+            .filter(node -> node.group().ordersWrites())
+            .map(Member::peer)
+            .distinct()
+            .toList());
+  }
+
+  /** Whether this is a follower's primary, whose {@code fresh} reads only the source can answer. */
+  public boolean asksTheSource() {
+    return self.follows() && self.group().ordersWrites() && roleState.get().leads();
+  }
+
+  public void askLatest(long id) {
+    vouches.ask(id);
+  }
+
+  public void tick() {
+    exporter.tick();
+    if (self.follows()) {
+      self.source().tick();
+      context.commonSeq().update();
+    }
+    if (asksTheSource()) {
+      vouches.tick();
+    }
+    livePullers().forEach(StreamPuller::tick);
+  }
+
+  public void onCommit() {
+    exporter.feedAll();
+    if (self.follows()) {
+      vouches.takeReached();
+      context.commonSeq().update();
+    }
+  }
+
+  private List<StreamPuller> livePullers() {
+    List<SourceStream> streams =
+        roleState.get() instanceof Primary leader ? leader.streams() : List.of();
+    for (SourceStream ended : List.copyOf(pullers.keySet())) {
+      if (!streams.contains(ended)) {
+        pullers.remove(ended).close();
+      }
+    }
+    return streams.stream()
+        .map(stream -> pullers.computeIfAbsent(stream, _ -> new StreamPuller(self, stream)))
+        .toList();
+  }
+
+  private boolean isOwner() {
+    return roleState.get().role() == Role.PRIMARY
+        && self.group().ordersWrites()
+        && !self.follows()
+        && context.freshness().lagNanos() < UNCONFIRMED.toNanos();
+  }
+
+  private void answer(Member to, FollowMessage.AskNewest ask, HeartbeatMessage.Latest found) {
+    if (isOwner() && !found.committed().isAfter(self.store().log().committed().position())) {
+      var end = new LogId(self.store().log().epochAt(found.committed()), found.committed());
+      var position = new StreamPosition(self.store().lineage().timeline(), end);
+      self.send(to, new FollowMessage.Newest(ask.id(), found.token(), position));
+    }
+  }
+
+  /** By name, so that each is the run that was heard of last. */
+  private List<Member> members() {
+    Map<String, Member> byName = new TreeMap<>();
+    Stream.of(self.others(), self.directory().allMembers().stream(), Stream.of(self.member()))
+        .flatMap(nodes -> nodes)
+        .filter(node -> !node.peer().isEmpty())
+        .forEach(node -> byName.put(node.name(), node));
+    return List.copyOf(byName.values());
+  }
+}

@@ -1,0 +1,278 @@
+package tessera.cluster.follow;
+
+import tessera.cluster.env.FileMessage.Chunk;
+import tessera.store.follow.SourceStream;
+import tessera.store.follow.SourceStream.ImageOf;
+import tessera.store.follow.SourceStream.Records;
+import tessera.store.follow.SourceStream.Want;
+
+/**
+ * Brings a follower's leader what one of its streams wants, from one node of the source's group at
+ * a time. It moves on when that falls silent or refuses.
+ */
+final class StreamPuller implements BlobFetcher.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamPuller.class);
+  private static final Duration HEARTBEAT = Timeouts.DEFAULT.tree().heartbeat();
+  private static final Duration AFTER_HANG_UP = Timeouts.DEFAULT.failover().silenceAfterHangUp();
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(1);
+
+  /** Also for a node that holds an image, since leaving it gives up the copy. */
+  private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(8);
+
+  private static final Duration FILE_STALLED = Duration.ofSeconds(20);
+
+  /** A node that was lately copied has a short log, so one refusal does not show that it is gone. */
+  private static final int REFUSALS_TO_BELIEVE = 3;
+
+  /** One request to one node. */
+  private static final class Session {
+    final long id;
+    Want asked;
+    @Nullable RemoteLog log;
+    boolean hasImage;
+
+    /** The records after this may name files that have yet to cross. */
+    @Nullable LogPosition needed;
+
+    Session(long id, Want asked) {
+      this.id = id;
+      this.asked = asked;
+    }
+  }
+
+  private final LocalNode self;
+  private final SourceStream stream;
+  private final RecordAssembler assembler;
+  private final BlobFetcher fetcher;
+  private final IntervalTimer heartbeat;
+  private final Map<Blob, Blob> sourceNames = new HashMap<>();
+  private @Nullable Member peer;
+  private @Nullable Session session;
+  private List<Blob> offers = List.of();
+  private Duration patience = FIRST_PATIENCE;
+  private long heardAt;
+  private int turn;
+  private int refusals;
+
+  StreamPuller(LocalNode self, SourceStream stream) {
+    this.self = self;
+    this.stream = stream;
+    this.assembler = new RecordAssembler(self);
+    this.heartbeat = new IntervalTimer(self, HEARTBEAT);
+    this.fetcher =
+        new BlobFetcher(
+            self, self.store().blobs(), () -> this, own -> sourceNames.getOrDefault(own, own));
+  }
+
+  void tick() {
+    assembler.tick();
+    boolean holdsImage = session != null && session.hasImage;
+    if (peer != null
+        && ((self.isUnreachable(peer) && self.passed(AFTER_HANG_UP, heardAt))
+            || (session != null && self.passed(holdsImage ? LONGEST_PATIENCE : patience, heardAt))
+            || fetcher.isStalledFor(session == null ? patience : FILE_STALLED))) {
+      // The link may be slow rather than the node away.
+      patience = Collections.min(List.of(patience.plus(FIRST_PATIENCE), LONGEST_PATIENCE));
+      leavePeer();
+    }
+    if (peer == null && heartbeat.isDue()) {
+      choosePeer();
+    }
+    advance();
+    if (peer != null && session != null && heartbeat.isDue()) {
+      ask(peer, session);
+    }
+  }
+
+  /** Hands over the records that have come, and asks for what is wanted now. */
+  void advance() {
+    if (peer == null) {
+      return;
+    }
+    Want want = stream.want();
+    if (!(want instanceof SourceStream.Nothing)) {
+      if (session == null || !goesOn(session, want)) {
+        begin(peer, want);
+      }
+      if (want instanceof Records(StreamPosition position)) {
+        handOver(Objects.requireNonNull(session), position);
+      }
+    }
+    fetchFiles();
+  }
+
+  void onMessage(Member from, Message message) {
+    Session open = session;
+    if (!from.equals(peer)) {
+      return;
+    }
+    switch (message) {
+      case Chunk chunk -> {
+        heardAt = self.now();
+        fetcher.onChunk(from, inOwnNames(chunk));
+      }
+      case LogMessage.Append append when isOf(open, append.session()) && open.log != null -> {
+        open.log.onAppend(append);
+        advance();
+      }
+      case FollowMessage.Start start when isOf(open, start.session()) && open.log == null -> {
+        open.log = new RemoteLog(self, assembler, from, open.id, start.after());
+        ask(from, open);
+      }
+      case FollowMessage.Copy copy when isOf(open, copy.session()) && !open.hasImage -> {
+        LOG.info("Copying {} of the source from {}", stream.source(), from.name());
+        open.hasImage = true;
+        refusals = 0;
+        stream.copy(copy.image());
+        advance();
+      }
+      case FollowMessage.Exporting news when isOf(open, news.session()) -> {
+        patience = FIRST_PATIENCE;
+        offers = news.offers();
+        stream.expect(offers);
+        if (open.log != null && stream.lacking().isEmpty()) {
+          refusals = 0;
+          open.needed = open.log.taken().position();
+        }
+      }
+      case LogMessage.Decline decline when isOf(open, decline.session()) ->
+          refused(() -> stream.gone(open.asked));
+      default -> {}
+    }
+  }
+
+  @Override
+  public void fetched() {
+    refusals = 0;
+    stream.onFile();
+    advance();
+  }
+
+  @Override
+  public void missing(Blob own) {
+    Blob blob = sourceNames.getOrDefault(own, own);
+    if (stream.lacking().contains(blob)) {
+      refused(() -> stream.gone(blob));
+    } else {
+      offers = offers.stream().filter(offer -> !offer.equals(blob)).toList();
+    }
+  }
+
+  @Override
+  public void spoiled(Blob own) {
+    // Damage on the peer looks the same as a full disk here.
+    leavePeer();
+  }
+
+  void close() {
+    leavePeer();
+  }
+
+  private boolean isOf(@Nullable Session open, long id) {
+    if (open == null || open.id != id) {
+      return false;
+    }
+    heardAt = self.now();
+    return true;
+  }
+
+  private static boolean goesOn(Session open, Want want) {
+    return open.asked.equals(want) && !open.hasImage && (open.log == null || !open.log.isBroken());
+  }
+
+  private void begin(Member from, Want want) {
+    endSession();
+    var next = new Session(self.nextId(), want);
+    if (want instanceof Records(StreamPosition(_, LogId after)) && after != null) {
+      next.log = new RemoteLog(self, assembler, from, next.id, after);
+    }
+    session = next;
+    heardAt = self.now();
+    ask(from, next);
+  }
+
+  private void ask(Member to, Session open) {
+    heartbeat.postpone(HEARTBEAT);
+    if (open.asked instanceof ImageOf(OptionalLong round)) {
+      Long number = round.isPresent() ? round.getAsLong() : null;
+      self.send(to, new FollowMessage.AskCopy(open.id, number, open.hasImage));
+    } else if (open.asked instanceof Records(StreamPosition position)) {
+      var reached = new StreamPosition(position.timeline(), open.log == null ? null : open.log.taken());
+      self.send(to, new FollowMessage.Pull(open.id, reached, open.needed));
+    }
+  }
+
+  private void handOver(Session open, StreamPosition position) {
+    List<LogRecord> records = open.log == null ? List.of() : open.log.take();
+    if (!records.isEmpty()) {
+      open.asked = new Records(new StreamPosition(position.timeline(), records.getLast().id()));
+      stream.copy(position, records);
+    }
+  }
+
+  private void fetchFiles() {
+    if (peer == null) {
+      return;
+    }
+    sourceNames.clear();
+    List<Blob> lacking = inOwnNames(stream.lacking());
+    if (session != null && session.hasImage) {
+      fetcher.wantCopy(peer, lacking);
+    } else {
+      List<Blob> ahead = Stream.concat(lacking.stream(), inOwnNames(offers).stream()).toList();
+      fetcher.wantMerged(peer, lacking.stream().limit(1).toList(), ahead);
+    }
+  }
+
+  private List<Blob> inOwnNames(List<Blob> ofSource) {
+    ofSource.forEach(blob -> sourceNames.put(stream.local(blob), blob));
+    return ofSource.stream().map(stream::local).toList();
+  }
+
+  private Chunk inOwnNames(Chunk chunk) {
+    MergeDelta delta = chunk.delta();
+    return new Chunk(
+        stream.local(chunk.blob()),
+        chunk.offset(),
+        chunk.bytes(),
+        delta == null
+            ? null
+            : new MergeDelta(delta.sources().stream().map(stream::local).toList(), delta.steps()));
+  }
+
+  private void refused(Runnable giveUp) {
+    leavePeer();
+    if (++refusals >= REFUSALS_TO_BELIEVE) {
+      LOG.warn("The source no longer has what this cluster lacks of {}", stream.source());
+      refusals = 0;
+      giveUp.run();
+    }
+  }
+
+  /** The source's primary has enough to send, so it comes last. */
+  private void choosePeer() {
+    Optional<Member> primary = self.source().primary();
+    List<Member> nodes =
+        self.source().members(stream.source()).stream()
+            .sorted(Comparator.comparing(node -> primary.equals(Optional.of(node))))
+            .toList();
+    if (!nodes.isEmpty()) {
+      peer = nodes.get(Math.floorMod(turn++, nodes.size()));
+      heardAt = self.now();
+    }
+  }
+
+  private void leavePeer() {
+    endSession();
+    fetcher.wantNothing();
+    offers = List.of();
+    peer = null;
+  }
+
+  private void endSession() {
+    if (peer != null && session != null) {
+      self.send(peer, new LogMessage.Leave(session.id));
+    }
+    session = null;
+  }
+}

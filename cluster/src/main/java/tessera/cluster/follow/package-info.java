@@ -1,0 +1,11 @@
+/**
+ * How does a follower cluster reach its source?
+ *
+ * <p>The source keeps no record of its followers, and never waits for one. Each of the follower's
+ * leaders pulls from one node of the source's group, and its primary alone asks how far the source
+ * has come. All state belongs to the loop. See journal/the-followers-link.md.
+ */
+@NullMarked
+package tessera.cluster.follow;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,121 @@
+package tessera.sim.chaos;
+
+import tessera.sim.world.SimulatedNetwork.Packet;
+
+/**
+ * One seed on a cluster and its follower: clients use both, through a storm in each and faults of
+ * the link between them, and then the calm in which the follower must catch up.
+ */
+public final class FollowerSimulation {
+  public static final List<String> REQUIRED_COVERAGE =
+      List.of("takeovers", "link faults", "long cuts of the link", "followers that caught up");
+
+  private final World world;
+  private final Dice dice;
+  private final Cluster source;
+  private final Cluster follower;
+  private final Predicate<Packet> link;
+  private final Duration oneWay;
+  private boolean calm;
+
+  private FollowerSimulation(World world) {
+    this.world = world;
+    dice = world.dice().fork();
+    int partitions = dice.chance(0.6) ? 1 : 2;
+    Layout layout = Layout.draw(dice).withPartitions(partitions);
+    source = new Cluster(world, layout.withNodes(drawNodes(partitions)));
+    follower = source.newFollower(layout.withNodes(drawNodes(partitions)));
+    link = Cluster.around(follower.machines().toArray(Machine[]::new));
+    oneWay = dice.millis(1, 40);
+  }
+
+  public static void run(World world) {
+    new FollowerSimulation(world).run();
+  }
+
+  private int drawNodes(int partitions) {
+    return dice.between(2, partitions == 1 ? 5 : 3);
+  }
+
+  private void run() {
+    world.note(() -> "%s, followed %d ms away by %s".formatted(source.layout(), oneWay.toMillis(), follower.layout()));
+    source.network().setLatency(Duration.ofNanos(dice.spread(50_000, 2_000_000)));
+    source.network().setDistance(link, oneWay);
+    ClusterSimulation.startUnevenly(source, dice);
+    Clients clients = new Clients(source);
+    clients.allowDependentLines();
+    // Each cluster has its own pins, so a use in one keeps nothing in the other.
+    clients.expectEarlyExpiry();
+    List<Storm> storms = new ArrayList<>();
+    perhapsStorm(source, clients, storms);
+    world.runFor(dice.millis(100, 6_000));
+    ClusterSimulation.startUnevenly(follower, dice);
+    perhapsStorm(follower, clients, storms);
+    if (dice.chance(0.6)) {
+      strikeLinkSoon(clients);
+    }
+    world.runFor(Duration.ofSeconds(dice.between(8, 20)));
+    calm = true;
+    storms.forEach(Storm::stop);
+    source.heal();
+    if (dice.chance(0.2)) {
+      cutLinkForLong(clients);
+    }
+    clients.stop();
+    if (new Recovery(source, dice).needsNoForce() && new Recovery(follower, dice).needsNoForce()) {
+      clients.finish();
+      world.coverage().count("followers that caught up");
+      source.withPartner().forEach(each -> new Tidiness(each).require(dice.chance(0.01)));
+    } else {
+      clients.checkUnfinished();
+    }
+  }
+
+  private void perhapsStorm(Cluster cluster, Clients clients, List<Storm> storms) {
+    if (dice.chance(0.7)) {
+      storms.add(new Storm(cluster, clients));
+      storms.getLast().start();
+    }
+  }
+
+  private void strikeLinkSoon(Clients clients) {
+    world.after(
+        dice.millis(200, 8_000),
+        () -> {
+          if (!calm) {
+            Duration time = dice.millis(50, 6_000);
+            world.note(() -> "*** the link fails for %d ms".formatted(time.toMillis()));
+            world.coverage().count("link faults");
+            clients.expectTrouble(time.plusSeconds(10));
+            world.after(time, drawLinkFault()::lift);
+            strikeLinkSoon(clients);
+          }
+        });
+  }
+
+  private SimulatedNetwork.Rule drawLinkFault() {
+    SimulatedNetwork network = source.network();
+    Machine[] side = dice.pick(source.withPartner()).machines().toArray(Machine[]::new);
+    Predicate<Packet> chosen = dice.chance(0.5) ? link : link.and(Cluster.sentBy(side));
+    return switch (dice.nextInt(6)) {
+      case 0 -> network.drop(chosen);
+      case 1 -> network.hold(chosen);
+      case 2 -> network.drop(chosen.and(_ -> dice.chance(0.2)));
+      case 3 -> network.reorder(chosen.and(_ -> dice.chance(0.3)), dice.millis(2, 3_000));
+      case 4 -> network.throttle(chosen, dice.spread(2_000, 200_000));
+      default -> network.slow(chosen, dice.millis(20, 2_000));
+    };
+  }
+
+  /** For longer than the source keeps its log. */
+  private void cutLinkForLong(Clients clients) {
+    Duration time = source.layout().limits().maxPinAge().plusSeconds(5);
+    world.note(() -> "*** the link is cut for %d s".formatted(time.toSeconds()));
+    world.coverage().count("long cuts of the link");
+    clients.expectTrouble(time.plusSeconds(10));
+    SimulatedNetwork.Rule cut = source.network().drop(link);
+    world.runFor(time);
+    cut.lift();
+    world.runFor(dice.millis(100, 3_000));
+  }
+}
