@@ -21,7 +21,7 @@ import tessera.sim.Simulation.Outcome;
 public final class Main implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Parameters(paramLabel = "cluster|partitions|store", description = "What to simulate.")
+  @Parameters(paramLabel = "cluster|partitions|followers|store", description = "What to simulate.")
   private Simulation simulation;
 
   @Option(

@@ -63,6 +63,21 @@ public final class LocalCluster implements AutoCloseable {
     up.addAll(limits.flags());
     up.addAll(security.flags());
     up.addAll(List.of(options));
+    return started(directory, up, security);
+  }
+
+  /** Creates a follower of this cluster in a new directory, and waits until all its nodes serve. */
+  public LocalCluster newFollower(Path own, int replicas, String... options)
+      throws IOException, InterruptedException {
+    List<String> up = new ArrayList<>(List.of("up", "--replicas=" + replicas));
+    up.add("--follow=" + nodes.getFirst().address().http());
+    up.addAll(security.flags());
+    up.addAll(List.of(options));
+    return started(own, up, security);
+  }
+
+  private static LocalCluster started(Path directory, List<String> up, Security security)
+      throws IOException, InterruptedException {
     LocalCluster cluster = new LocalCluster(directory.toAbsolutePath(), up, security);
     Runtime.getRuntime().addShutdownHook(cluster.killOnExit);
     try {

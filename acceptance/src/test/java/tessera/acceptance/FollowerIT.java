@@ -1,0 +1,92 @@
+package tessera.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static tessera.acceptance.Testbed.PATIENCE;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.bench.cluster.Address;
+import tessera.bench.cluster.LocalCluster;
+
+class FollowerIT {
+  private static final ClusterLimits LIMITS = Testbed.limits(2, 10, 0);
+  private static final int LISTINGS = 3_000;
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path directory;
+
+  private int batches;
+
+  @ParameterizedTest(name = "partitions: {0}")
+  @ValueSource(ints = {1, 2})
+  void clientsOfBothClustersSeeOneHistory(int partitions) throws Exception {
+    try (var source = LocalCluster.create(directory.resolve("a"), partitions, 1, LIMITS, Security.NONE);
+        var follower = source.newFollower(directory.resolve("b"), 1);
+        var driver = new Driver(addressesOf(source, follower), Duration.ofSeconds(60))) {
+      List<String> near = driver.nodes().stream().filter(name -> name.startsWith("node")).toList();
+      List<String> far = driver.nodes().stream().filter(name -> name.startsWith("far")).toList();
+      driver.history().add(new History.Fault(driver.nowNanos(), Long.MAX_VALUE));
+
+      Answer written = rewrite(driver, far);
+      for (String node : far) {
+        ObjectNode terms = Json.object().put("token", written.token()).put("wait_ms", 20_000);
+        assertThat(driver.search(node, terms).isOk()).isTrue();
+      }
+      JsonNode status = driver.status(far.getLast()).orElseThrow();
+      assertThat(status.path("following").path("lag_ms").isNumber()).isTrue();
+      assertThat(status.path("cluster_id"))
+          .isEqualTo(driver.status(near.getFirst()).orElseThrow().path("cluster_id"));
+
+      long atCut = status.path("snapshot").asLong();
+      follower.down();
+      far.forEach(node -> driver.history().add(new History.Restart(node, driver.nowNanos())));
+      rewrite(driver, near);
+      for (String node : near) {
+        Await.until(
+            node + " to reclaim its log",
+            PATIENCE,
+            () -> driver.status(node).orElseThrow().path("oldest_snapshot").asLong() > atCut);
+      }
+      follower.up();
+      rewrite(driver, far);
+
+      source.down();
+      near.forEach(node -> driver.history().add(new History.Restart(node, driver.nowNanos())));
+      Eventually.holds(
+          () -> assertThat(driver.search(far.getFirst(), Json.object()).code()).isEqualTo("lagging"));
+      source.up();
+      rewrite(driver, far);
+
+      Audit.readEverything(driver);
+      Verdict verdict = Audit.check(driver, LIMITS, true);
+      assertThat(verdict.violations()).isEmpty();
+      assertThat(verdict.coverage().endStateCompared()).isTrue();
+    }
+  }
+
+  private Answer rewrite(Driver driver, List<String> through) throws InterruptedException {
+    Workload workload = new Workload(batches, LISTINGS);
+    Answer last = null;
+    for (int from = 0; from < LISTINGS; from += 250) {
+      String lines =
+          IntStream.range(from, from + 250)
+              .mapToObj(n -> "{\"put\":" + workload.listing(n) + "}")
+              .collect(joining("\n"));
+      last = driver.commit(SentBatch.of("batch-" + batches++, lines.getBytes(UTF_8)), through);
+    }
+    return last;
+  }
+
+  private static List<Address> addressesOf(LocalCluster source, LocalCluster follower) {
+    return Stream.concat(
+            source.addresses().stream(),
+            follower.addresses().stream()
+                .map(node -> new Address("far-" + node.name(), node.http(), node.credentials())))
+        .toList();
+  }
+}

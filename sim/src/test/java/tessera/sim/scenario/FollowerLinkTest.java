@@ -1,0 +1,180 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.cluster.Cluster.sentBy;
+
+import org.junit.jupiter.api.Test;
+import tessera.index.Refusal.Code;
+import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.id.Token;
+
+class FollowerLinkTest extends FollowerScenario {
+  @Test
+  void itCopiesASourceThatIsAtWorkAndThenTakesEachByteOnce() {
+    start(Layout.of(3).withPartitions(partitions));
+    writeFor(ofSeconds(6));
+    startFollower();
+    assertLevel();
+    Machine standby = cluster.partition(0).standbys().getFirst();
+    List<Packet> crossed = watch(link.and(packet -> packet.payloadBytes() > 0));
+    List<Packet> toOneStandby = watch(Cluster.sentTo(standby));
+
+    writeFor(ofSeconds(10));
+
+    assertLevel();
+    assertThat(follower.partition(0).leader().store().stats().segments())
+        .isEqualTo(standby.store().stats().segments());
+    assertThat(bytesOf(crossed)).isPositive().isLessThan(bytesOf(toOneStandby) * partitions * 5 / 4);
+  }
+
+  @Test
+  void itHonoursTheSourcesTokens() {
+    startBoth();
+    Token token = cluster.save(W).token();
+    var terms = new ReadConsistency(List.of(token), OptionalLong.empty(), false, ofSeconds(1));
+
+    for (Machine node : follower.machines()) {
+      try (Snapshot snapshot = cluster.read(node, terms)) {
+        assertThat(snapshot.token()).isEqualTo(token);
+      }
+    }
+  }
+
+  @Test
+  void aFreshReadWaitsForWhatTheSourceHasAcknowledged() {
+    startBoth();
+    var late = hold(across(LogMessage.Append.class));
+    Token token = cluster.save(W).token();
+
+    assertThat(refusalOf(follower.primary(), FRESH)).contains(Code.TOO_STALE);
+
+    late.lift();
+    assertThat(follower.machines()).allMatch(node -> freshSeq(node) == token.seq());
+  }
+
+  @Test
+  void aFreshReadSeesAChangeThatTakesNoSeq() {
+    startBoth();
+    var late = hold(across(LogMessage.Append.class));
+    Limits old = limits();
+    var longer =
+        new Limits(old.maxLag(), old.pinLease().plusSeconds(1), old.maxPinAge(), old.maxPinnedBytes(), 1);
+    cluster.await(cluster.setLimits(p, longer));
+    world.after(ofMillis(700), late::lift);
+
+    try (Snapshot snapshot = cluster.read(follower.standbys().getFirst(), FRESH.withChanges())) {
+      assertThat(snapshot.config().limits().pinLease()).isEqualTo(longer.pinLease());
+    }
+  }
+
+  @Test
+  void itStopsServingWhileItCannotHearTheSourceAndKeepsItsPrimary() {
+    startBoth();
+    Epoch before = follower.coordinator().roster().epoch();
+    drop(link);
+    cluster.save(W);
+
+    cluster.runFor(limits().maxLag().plusMillis(500));
+
+    assertThat(follower.machines()).noneMatch(Machine::isServing);
+    assertThat(follower.coordinator().roster().epoch()).isEqualTo(before);
+    cluster.heal();
+    assertLevel();
+  }
+
+  @Test
+  void theSourceWaitsForNothingAndTheFollowerCatchesUpAfterALongCut() {
+    startBoth();
+    long atCut = saveBatch().seq();
+    drop(link);
+
+    writeFor(ofSeconds(12));
+
+    assertThat(p.store().stats().oldestSnapshot()).isGreaterThan(atCut);
+    List<Packet> images = watch(across(FollowMessage.Copy.class));
+    cluster.heal();
+    writeFor(ofSeconds(2));
+    assertLevel();
+    assertThat(images).isNotEmpty();
+  }
+
+  @Test
+  void itSurvivesTheLossOfEveryLeaderOnBothSides() {
+    startBoth();
+    for (Cluster side : cluster.withPartner()) {
+      for (SimulatedGroup group : side.groups()) {
+        Machine leader = group.leader();
+        saveBatch();
+        leader.cutPower();
+        timeToSave(follower.running().getLast(), "after-" + leader);
+        leader.start();
+        assertLevel();
+      }
+    }
+  }
+
+  @Test
+  void aWriteIsPassedOnWithItsKey() {
+    startBoth();
+
+    WriteOutcome first = cluster.await(cluster.put(follower.standbys().getFirst(), W));
+
+    assertThat(first).isInstanceOf(WriteOutcome.Saved.class);
+    assertThat(cluster.await(cluster.put(p, W))).isEqualTo(first);
+    assertThat(cluster.await(follower.primary().call(node -> node.settle(W)))).isEqualTo(first);
+  }
+
+  @Test
+  void aWriteWhoseAnswerIsLostIsNotSentAgain() {
+    startBoth();
+    drop(across(WriteMessage.Forwarded.class));
+    List<Packet> sent = watch(across(WriteMessage.Forward.class));
+
+    WriteOutcome outcome = cluster.await(cluster.put(follower.primary(), W));
+
+    assertThat(refusalOf(outcome)).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void aWriteThatLayInTheLinkIsDroppedOnceItsClientHasGone() {
+    startBoth();
+    var late = hold(across(WriteMessage.Forward.class));
+    long before = listings(cluster);
+
+    assertThat(refusalOf(cluster.await(cluster.put(follower.primary(), W))))
+        .isEqualTo(Code.OUTCOME_UNKNOWN);
+    late.lift();
+    cluster.runFor(A_WHILE);
+
+    assertThat(listings(cluster)).isEqualTo(before);
+  }
+
+  @Test
+  void withoutTheSourceAWriteIsRefusedAsNotApplied() {
+    startBoth();
+    drop(link);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(refusalOf(cluster.await(cluster.put(follower.primary(), W))))
+        .isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aWriteThatTheSourceHasNotCommittedNeverCrosses() {
+    startBoth();
+    long before = freshSeq(follower.primary());
+    drop(sentBy(s1, s2).and(Cluster.carrying(LogMessage.Ack.class)));
+
+    var _ = cluster.put(p, W);
+    cluster.runFor(ofMillis(900));
+
+    assertThat(follower.machines()).allMatch(node -> node.store().snapshots().newestSeq() == before);
+  }
+
+  private static long bytesOf(List<Packet> packets) {
+    return packets.stream().mapToLong(Packet::payloadBytes).sum();
+  }
+}
