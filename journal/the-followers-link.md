@@ -1,0 +1,40 @@
+# The link between a follower and its source
+
+**The problem.** [The design](followers.md) gave the link its own certificate, a record that registers the follower, a message that pins all groups' images, and its own messages for records and files.
+A second copy of log shipping, file copying and write forwarding would have been some 1,500 lines, each with the bugs that the first copy has already had. This entry says what was built instead, and why. The options were weighed on paper unless they have numbers.
+
+## A foreign node is a member with another name
+
+Every message between two clusters travels in an `Across`, which names the receiver's cluster. The receiver renames the sender to `CLUSTER/NAME`, which no node can be called, and `LocalNode.send` wraps whatever goes to such a member.
+So `Child`, `FileService`, `BlobFetcher`, `WriteForwarder`, `WriteAdmission` and `LateRequestFilter` serve the other cluster as they are: with windows, records in pieces, four connections for a long link, merges' deltas, keys and deadlines.
+
+| option | why not |
+| --- | --- |
+| A set of foreign members in each node | Both clusters have a `node-1`. The forwarder and the admission compare names to find their own node, and would have taken a foreign one for it. |
+| A flag in `Member` | The same comparisons. |
+| A request and an answer for each run of records | It is simpler, but has no window, so a record waits for up to one more round trip, and a large one needs its own pieces. |
+
+`MessageRouter.routeAcross` is the only way in. It learns no epoch, roster or member from the envelope, and gives a foreign write only to the admission, which takes it or bounces it. So a request cannot circle.
+
+## The source keeps no record of its followers
+
+`Register` and the `FOLLOWER` record were dropped. They served to refuse a second follower, and to let a restarted source ask its follower whether it was deposed. The first needs no rule: a fence names its heir, and a second follower of an owner that has released simply hears no vouch and stops serving.
+The second belongs to forced promotion, which is not built. In return a follower can be thrown away with no step on the source.
+
+`PinImages` was dropped too. The follower's primary takes the newest image of the ordering group, which names a round, and each builder asks its own source group for that round. All groups reclaim by one horizon, so the first pin keeps the round in the others.
+
+**A change to rule 1.** The design pinned only images. But a stream names a merge's file before that has crossed, and the source may merge it away within a lease, which costs a whole new copy. So a live stream pins what it still needs, as a slow export does, under the same limits on age and bytes. A silent one pins nothing after 3 s.
+
+The follower pulls from a standby or a replica, so the source's primary sends nothing more. One refusal is not believed, since a node that was lately copied has a short log. Three in a row are.
+
+## One secrets file
+
+The design had a certificate that allows only the link's messages. But the link carries every write and every change of the configuration, and reads every file. After a promotion the follower *is* the cluster, and must know the same API keys, or its clients could not go on.
+So both clusters run with one secrets file, and the link is the peer port's mutual TLS. A cluster with other secrets, or none, fails the handshake.
+
+## One question serves the lag limit and `fresh`
+
+A follower's own primary must go on vouching for its own group, or a cut link would look like a dead primary and cause endless takeovers. Partitions had the same need, so `CommonSeq` already kept a second proof, the cluster's, beside the group's. In a follower that one comes from the source.
+
+The follower's primary asks the source's where its log ends, every 50 ms and whenever a `fresh` read waits. It uses the answer only once it has copied that far. A token alone would not do: a change of the limits takes no seq, so a fresh read of the configuration would miss it.
+Lag is timed from the question, on the follower's clock, so it includes a whole round trip.
