@@ -1,5 +1,23 @@
 package tessera.acceptance;
 
+import tessera.verify.history.Answer;
+import tessera.bench.soak.Audit;
+import tessera.bench.cluster.Await;
+import tessera.bench.cluster.ClusterLimits;
+import tessera.bench.traffic.Driver;
+import java.time.Duration;
+import tessera.verify.history.History;
+import java.util.stream.IntStream;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import tessera.bench.cluster.Security;
+import tessera.verify.history.SentBatch;
+import java.util.stream.Stream;
+import tessera.verify.check.Verdict;
+import tessera.bench.workload.Workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;

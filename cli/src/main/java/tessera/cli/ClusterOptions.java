@@ -1,5 +1,8 @@
 package tessera.cli;
 
+import java.util.Objects;
+import java.util.Optional;
+import tessera.cluster.group.Source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

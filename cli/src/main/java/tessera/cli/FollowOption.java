@@ -1,5 +1,11 @@
 package tessera.cli;
 
+import tessera.cluster.group.ClusterRecord;
+import java.io.IOException;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import picocli.CommandLine.Option;
 import tessera.client.Credentials;
 import tessera.client.NodeClient;

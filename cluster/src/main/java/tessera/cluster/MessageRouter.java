@@ -1,5 +1,6 @@
 package tessera.cluster;
 
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

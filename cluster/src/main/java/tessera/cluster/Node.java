@@ -1,5 +1,6 @@
 package tessera.cluster;
 
+import tessera.cluster.env.FollowMessage;
 import java.util.List;
 import java.util.OptionalLong;
 import org.slf4j.Logger;

@@ -1,5 +1,7 @@
 package tessera.cluster;
 
+import tessera.cluster.follow.ClusterLink;
+import tessera.cluster.replication.LogExporter;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -1,5 +1,7 @@
 package tessera.cluster;
 
+import tessera.cluster.follow.ClusterLink;
+import tessera.cluster.group.Source;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

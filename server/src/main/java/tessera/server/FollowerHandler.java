@@ -1,5 +1,8 @@
 package tessera.server;
 
+import tessera.index.Json;
+import tessera.cluster.api.NodeStatus;
+import tools.jackson.databind.node.ObjectNode;
 import tessera.cluster.api.Service;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;

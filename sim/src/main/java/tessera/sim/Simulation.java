@@ -1,5 +1,6 @@
 package tessera.sim;
 
+import tessera.sim.chaos.FollowerSimulation;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;

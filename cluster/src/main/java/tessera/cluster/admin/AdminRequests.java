@@ -1,5 +1,6 @@
 package tessera.cluster.admin;
 
+import tessera.store.id.Lineage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package tessera.cluster.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.OptionalLong;
 import tessera.store.StoreStats;
 import tessera.store.id.Epoch;

@@ -1,5 +1,7 @@
 package tessera.cluster.api;
 
+import tessera.index.Refusal;
+import tessera.cluster.group.Source;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -80,6 +80,12 @@ public final class CoordinatorClient {
 
   /** Polls, more often while the node is {@code adrift} and needs to find the others. */
   public void tick(boolean adrift) {
+    if (joined && self.source().wantsTheRecord()) {
+      coordinator.glance(
+          self.store().identity().clusterId(),
+          self.group().primaryGroup(),
+          read -> read.map(Versioned::record).filter(this::isOfThisCluster).ifPresent(self.source()::learn));
+    }
     if (polling || !self.passed(adrift ? eagerInterval() : POLL, polledAt)) {
       return;
     }

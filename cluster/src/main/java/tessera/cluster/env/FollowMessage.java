@@ -1,5 +1,6 @@
 package tessera.cluster.env;
 
+import tessera.store.id.StreamPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Member;
@@ -46,8 +47,8 @@ public sealed interface FollowMessage extends Message {
   record Pull(long session, StreamPosition position, @Nullable LogPosition needed)
       implements FollowMessage {}
 
-  /** Says where the timeline begins, to one that has pulled from its start. */
-  record Start(long session, LogId after) implements FollowMessage {}
+  /** Says where the timeline begins, to one that has pulled from the fence before it. */
+  record Start(long session, StreamPosition position) implements FollowMessage {}
 
   /** The answer to a heartbeat, with the merges' outputs that can be copied ahead. */
   record Exporting(long session, List<Blob> offers) implements FollowMessage {}

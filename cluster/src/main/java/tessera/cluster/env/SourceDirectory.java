@@ -25,9 +25,11 @@ public final class SourceDirectory {
   private final LocalNode self;
   private final IntervalTimer asking;
   private final IntervalTimer askingMembers;
+  private final IntervalTimer rereading;
   private @Nullable Source source;
   private List<Member> members = List.of();
   private @Nullable Member primary;
+  private @Nullable Member named;
   private OptionalLong confirmedAt = OptionalLong.empty();
   private int turn;
 
@@ -38,10 +40,26 @@ public final class SourceDirectory {
     this.self = self;
     this.asking = new IntervalTimer(self, ASK);
     this.askingMembers = new IntervalTimer(self, ASK_MEMBERS);
+    this.rereading = new IntervalTimer(self, Duration.ofMillis(500));
   }
 
+  /** A promotion changes only the record of the group that orders writes. */
   void learn(ClusterRecord record) {
-    source = record.source();
+    Source next = record.source();
+    if (next == null || !record.group().ordersWrites()) {
+      return;
+    }
+    if (source != null && source.clusterId() != next.clusterId()) {
+      members = List.of();
+      primary = null;
+      named = null;
+    }
+    source = next;
+  }
+
+  /** Whether the coordinators may know a source, or addresses of it, that this node does not. */
+  boolean wantsTheRecord() {
+    return self.follows() && workingPrimary().isEmpty() && rereading.isDue();
   }
 
   public Optional<Source> recorded() {
@@ -52,12 +70,17 @@ public final class SourceDirectory {
     return members.stream().filter(node -> node.group().equals(group)).toList();
   }
 
-  /** The last that said of itself that it takes writes, unless it has since said otherwise. */
+  /** The last that said of itself that it takes writes. */
   public Optional<Member> primary() {
     return Optional.ofNullable(primary);
   }
 
-  /** The same, if it has said so lately. */
+  /** The primary that was named last, whether or not it takes writes. */
+  public Optional<Member> namedPrimary() {
+    return Optional.ofNullable(named);
+  }
+
+  /** The {@link #primary}, if it has said so lately. */
   public Optional<Member> workingPrimary() {
     return primary()
         .filter(node -> !self.isUnreachable(node))
@@ -73,15 +96,18 @@ public final class SourceDirectory {
       members = answer.members().stream().map(node -> node.foreign(clusterId)).toList();
       askingMembers.postpone(ASK_MEMBERS);
     }
-    Member named = answer.primary() == null ? null : answer.primary().foreign(clusterId);
     if (answer.takesWrites()) {
       primary = from;
+      named = from;
       confirmedAt = OptionalLong.of(self.now());
-    } else if (named != null && !named.equals(from)) {
-      if (from.equals(primary)) {
-        confirmedAt = OptionalLong.empty();
-      }
-      if (workingPrimary().isEmpty() && !wasReferred) {
+      return;
+    }
+    if (from.equals(primary)) {
+      confirmedAt = OptionalLong.empty();
+    }
+    if (answer.primary() != null && workingPrimary().isEmpty()) {
+      named = answer.primary().foreign(clusterId);
+      if (!named.equals(from) && !wasReferred) {
         wasReferred = true;
         self.send(named, new FollowMessage.AskOwner(false));
       }

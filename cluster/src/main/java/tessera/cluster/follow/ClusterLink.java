@@ -1,5 +1,30 @@
 package tessera.cluster.follow;
 
+import java.time.Duration;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FollowMessage;
+import tessera.store.config.Formats;
+import tessera.cluster.env.HeartbeatMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.replication.LogExporter;
+import tessera.store.id.LogId;
+import tessera.cluster.env.LogMessage;
+import java.util.Map;
+import tessera.cluster.group.Member;
+import tessera.cluster.env.Message;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.primary.Primary;
+import tessera.index.Refusal;
+import tessera.cluster.api.Role;
+import tessera.cluster.role.RoleState;
+import tessera.cluster.group.Source;
+import java.util.stream.Stream;
+import tessera.store.id.StreamPosition;
+import java.util.function.Supplier;
+import tessera.cluster.env.Timeouts;
+import java.util.TreeMap;
 import tessera.store.follow.SourceStream;
 
 /** A node's dealings with another cluster, as a follower or as a source. */

@@ -1,5 +1,18 @@
 package tessera.cluster.follow;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.time.Duration;
+import tessera.cluster.env.FollowMessage;
+import tessera.cluster.env.HeartbeatMessage;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.role.NodeContext;
+import java.util.OptionalLong;
+import tessera.cluster.fresh.SentTimes;
+import tessera.store.Store;
+import tessera.store.id.StreamPosition;
+import tessera.store.id.Token;
 import tessera.cluster.env.FollowMessage.Newest;
 
 /**
@@ -58,9 +71,7 @@ final class SourceVouches {
     return self.store()
         .log()
         .copied()
-        .filter(own -> own.timeline() == end.timeline())
-        .map(StreamPosition::after)
-        .filter(own -> end.after() != null && own.compareTo(end.after()) >= 0)
+        .filter(own -> own.timeline() == end.timeline() && own.after().compareTo(end.after()) >= 0)
         .isPresent();
   }
 

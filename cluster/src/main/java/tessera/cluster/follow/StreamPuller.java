@@ -1,5 +1,34 @@
 package tessera.cluster.follow;
 
+import tessera.store.part.Blob;
+import tessera.cluster.replication.BlobFetcher;
+import java.util.Collections;
+import java.util.Comparator;
+import java.time.Duration;
+import tessera.cluster.env.FollowMessage;
+import java.util.HashMap;
+import tessera.cluster.env.IntervalTimer;
+import java.util.List;
+import tessera.cluster.env.LocalNode;
+import tessera.store.id.LogId;
+import tessera.cluster.env.LogMessage;
+import tessera.store.id.LogPosition;
+import tessera.store.log.LogRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import tessera.cluster.group.Member;
+import tessera.store.blob.MergeDelta;
+import tessera.cluster.env.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import tessera.cluster.replication.RecordAssembler;
+import tessera.cluster.replication.RemoteLog;
+import java.util.stream.Stream;
+import tessera.store.id.StreamPosition;
+import tessera.cluster.env.Timeouts;
 import tessera.cluster.env.FileMessage.Chunk;
 import tessera.store.follow.SourceStream;
 import tessera.store.follow.SourceStream.ImageOf;
@@ -29,6 +58,7 @@ final class StreamPuller implements BlobFetcher.Listener {
     final long id;
     Want asked;
     @Nullable RemoteLog log;
+    long timeline;
     boolean hasImage;
 
     /** The records after this may name files that have yet to cross. */
@@ -115,8 +145,8 @@ final class StreamPuller implements BlobFetcher.Listener {
         open.log.onAppend(append);
         advance();
       }
-      case FollowMessage.Start start when isOf(open, start.session()) && open.log == null -> {
-        open.log = new RemoteLog(self, assembler, from, open.id, start.after());
+      case FollowMessage.Start start when isOf(open, start.session()) && open.timeline < start.position().timeline() -> {
+        startAt(start.position(), from, open);
         ask(from, open);
       }
       case FollowMessage.Copy copy when isOf(open, copy.session()) && !open.hasImage -> {
@@ -183,12 +213,17 @@ final class StreamPuller implements BlobFetcher.Listener {
   private void begin(Member from, Want want) {
     endSession();
     var next = new Session(self.nextId(), want);
-    if (want instanceof Records(StreamPosition(_, LogId after)) && after != null) {
-      next.log = new RemoteLog(self, assembler, from, next.id, after);
+    if (want instanceof Records(StreamPosition position)) {
+      startAt(position, from, next);
     }
     session = next;
     heardAt = self.now();
     ask(from, next);
+  }
+
+  private void startAt(StreamPosition position, Member from, Session open) {
+    open.timeline = position.timeline();
+    open.log = new RemoteLog(self, assembler, from, open.id, position.after());
   }
 
   private void ask(Member to, Session open) {
@@ -196,8 +231,8 @@ final class StreamPuller implements BlobFetcher.Listener {
     if (open.asked instanceof ImageOf(OptionalLong round)) {
       Long number = round.isPresent() ? round.getAsLong() : null;
       self.send(to, new FollowMessage.AskCopy(open.id, number, open.hasImage));
-    } else if (open.asked instanceof Records(StreamPosition position)) {
-      var reached = new StreamPosition(position.timeline(), open.log == null ? null : open.log.taken());
+    } else if (open.log != null) {
+      var reached = new StreamPosition(open.timeline, open.log.taken());
       self.send(to, new FollowMessage.Pull(open.id, reached, open.needed));
     }
   }
@@ -205,7 +240,7 @@ final class StreamPuller implements BlobFetcher.Listener {
   private void handOver(Session open, StreamPosition position) {
     List<LogRecord> records = open.log == null ? List.of() : open.log.take();
     if (!records.isEmpty()) {
-      open.asked = new Records(new StreamPosition(position.timeline(), records.getLast().id()));
+      open.asked = new Records(new StreamPosition(open.timeline, records.getLast().id()));
       stream.copy(position, records);
     }
   }

@@ -1,5 +1,6 @@
 package tessera.cluster.fresh;
 
+import tessera.store.id.Lineage;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;

@@ -1,5 +1,6 @@
 package tessera.cluster.group;
 
+import java.util.Optional;
 import java.util.List;
 
 /**

@@ -1,5 +1,6 @@
 package tessera.cluster.primary;
 
+import tessera.store.follow.SourceStream;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,6 @@
 package tessera.cluster.replication;
 
+import java.util.function.UnaryOperator;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

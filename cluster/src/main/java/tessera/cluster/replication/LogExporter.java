@@ -1,5 +1,28 @@
 package tessera.cluster.replication;
 
+import tessera.store.id.StreamPosition;
+import tessera.store.checkpoint.Backup;
+import tessera.store.part.Blob;
+import tessera.store.part.Blobs;
+import java.util.function.Consumer;
+import tessera.index.io.CorruptDataException;
+import java.time.Duration;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FollowMessage;
+import tessera.store.config.Formats;
+import tessera.cluster.fresh.Freshness;
+import java.util.LinkedHashMap;
+import java.util.List;
+import tessera.cluster.env.LocalNode;
+import tessera.store.id.LogId;
+import tessera.cluster.env.LogMessage;
+import tessera.store.id.LogPosition;
+import java.util.Map;
+import tessera.cluster.group.Member;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import tessera.cluster.env.FollowMessage.AskCopy;
 import tessera.cluster.env.FollowMessage.Pull;
 import tessera.store.follow.Export;
@@ -56,11 +79,14 @@ public final class LogExporter {
     switch (self.store().log().export(pull.position())) {
       case Export.NotYet _ -> streams.remove(from);
       case Export.Gone _ -> decline(from, pull.session());
-      case Export.After(LogId start) when pull.position().after() == null ->
-          self.send(from, new FollowMessage.Start(pull.session(), start));
       case Export.After(LogId after) -> {
-        pin(Objects.requireNonNullElse(pull.needed(), after.position()));
-        ship(from, pull.session(), after);
+        var start = new StreamPosition(self.store().lineage().timeline(), after);
+        if (start.equals(pull.position())) {
+          pin(Objects.requireNonNullElse(pull.needed(), after.position()));
+          ship(from, pull.session(), after);
+        } else {
+          self.send(from, new FollowMessage.Start(pull.session(), start));
+        }
       }
     }
   }

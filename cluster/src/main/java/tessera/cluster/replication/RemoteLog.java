@@ -1,5 +1,18 @@
 package tessera.cluster.replication;
 
+import java.util.ArrayList;
+import tessera.index.io.CorruptDataException;
+import java.util.List;
+import tessera.cluster.env.LocalNode;
+import tessera.store.id.LogId;
+import tessera.cluster.env.LogMessage;
+import tessera.store.id.LogPosition;
+import tessera.store.log.LogRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.group.Member;
+import org.jspecify.annotations.Nullable;
+import tessera.store.file.UnknownFormatException;
 import tessera.cluster.env.LogMessage.Append;
 import tessera.cluster.env.LogMessage.RecordPiece;
 

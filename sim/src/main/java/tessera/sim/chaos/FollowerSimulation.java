@@ -1,5 +1,16 @@
 package tessera.sim.chaos;
 
+import java.util.ArrayList;
+import tessera.sim.client.Clients;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.world.Dice;
+import java.time.Duration;
+import tessera.sim.cluster.Layout;
+import java.util.List;
+import tessera.sim.cluster.Machine;
+import java.util.function.Predicate;
+import tessera.sim.world.SimulatedNetwork;
+import tessera.sim.world.World;
 import tessera.sim.world.SimulatedNetwork.Packet;
 
 /**

@@ -1,5 +1,8 @@
 package tessera.sim.cluster;
 
+import tessera.store.id.Lineage;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.Source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;

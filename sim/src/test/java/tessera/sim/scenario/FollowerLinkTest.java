@@ -1,5 +1,19 @@
 package tessera.sim.scenario;
 
+import tessera.sim.cluster.Cluster;
+import tessera.store.id.Epoch;
+import tessera.cluster.env.FollowMessage;
+import tessera.sim.cluster.Layout;
+import tessera.store.config.Limits;
+import java.util.List;
+import tessera.cluster.env.LogMessage;
+import tessera.sim.cluster.Machine;
+import java.util.OptionalLong;
+import tessera.cluster.api.ReadConsistency;
+import tessera.sim.cluster.SimulatedGroup;
+import tessera.store.read.Snapshot;
+import tessera.cluster.env.WriteMessage;
+import tessera.store.write.WriteOutcome;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

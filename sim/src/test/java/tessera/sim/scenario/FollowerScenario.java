@@ -1,5 +1,16 @@
 package tessera.sim.scenario;
 
+import tessera.sim.cluster.Cluster;
+import java.time.Duration;
+import tessera.cluster.env.FollowMessage;
+import tessera.sim.cluster.Layout;
+import java.util.List;
+import tessera.sim.cluster.Machine;
+import tessera.cluster.env.Message;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import tessera.cluster.api.ReadConsistency;
+import tessera.store.read.Snapshot;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
