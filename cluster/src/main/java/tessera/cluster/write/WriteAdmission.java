@@ -1,5 +1,6 @@
 package tessera.cluster.write;
 
+import tessera.store.follow.Promotion;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -283,8 +284,13 @@ public final class WriteAdmission {
             });
   }
 
+  /** A follower bounces writes, as does an owner that is being drained for a promotion. */
   private Optional<StoreWriter> writer() {
-    return primary.get().flatMap(Primary::writer).filter(_ -> self.store().lineage().takesWrites());
+    return primary
+        .get()
+        .flatMap(Primary::writer)
+        .filter(_ -> self.store().lineage().takesWrites())
+        .filter(open -> open.promotion().filter(Promotion::holdsWrites).isEmpty());
   }
 
   /** Nothing is logged yet, so even a bug in parsing costs only this batch. */

@@ -137,7 +137,8 @@ class FollowerLinkTest extends FollowerScenario {
 
     assertThat(first).isInstanceOf(WriteOutcome.Saved.class);
     assertThat(cluster.await(cluster.put(p, W))).isEqualTo(first);
-    assertThat(cluster.await(follower.primary().call(node -> node.settle(W)))).isEqualTo(first);
+    WriteOutcome settled = cluster.await(follower.primary().call(node -> node.settle(W)));
+    assertThat(settled).isEqualTo(first);
   }
 
   @Test
