@@ -81,7 +81,7 @@ record NodeService(
 
   @Override
   public long clusterId() {
-    return context.self().store().identity().clusterId();
+    return context.self().store().historyId();
   }
 
   @Override

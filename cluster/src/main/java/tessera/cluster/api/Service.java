@@ -71,7 +71,7 @@ public interface Service {
     return reconfigure(change, Caller.PATIENT);
   }
 
-  /** 0 until the node has joined a cluster. It then changes only by {@link #foundCluster}. */
+  /** What clients know the cluster by, which a follower shares with its source. 0 until it has joined. */
   long clusterId();
 
   boolean isServing();

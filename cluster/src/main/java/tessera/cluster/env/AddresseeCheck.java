@@ -41,6 +41,12 @@ public final class AddresseeCheck {
     return true;
   }
 
+  /** An ask names its history, whose snapshots are the same in a follower and its source. */
+  public boolean refusesAsk(long historyId, Addressee to) {
+    boolean isOwn = historyId == self.store().historyId();
+    return refuses("a reader", isOwn ? self.store().identity().clusterId() : historyId, to);
+  }
+
   private void complain(String sender, long clusterId, Addressee to) {
     if (complaints.isDue()) {
       LOG.warn("Refusing a connection from {}, meant for {} of cluster {}", sender, to, clusterId);

@@ -70,7 +70,7 @@ public final class Gatherer implements Partitions {
   public void listen() {
     var check = new AddresseeCheck(self);
     network.answerWith(
-        local, (to, ask) -> check.refuses("a reader", ask.snapshot().clusterId(), to));
+        local, (to, ask) -> check.refusesAsk(ask.snapshot().clusterId(), to));
   }
 
   /** On the loop. */
@@ -165,7 +165,7 @@ public final class Gatherer implements Partitions {
 
     @Override
     public CompletableFuture<byte[]> answer(Ask ask) {
-      if (ask.snapshot().clusterId() != self.store().identity().clusterId()
+      if (ask.snapshot().clusterId() != self.store().historyId()
           || ask.partition() != self.group().partition()) {
         return refuse("does not hold that partition");
       }

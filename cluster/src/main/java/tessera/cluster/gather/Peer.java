@@ -127,7 +127,7 @@ final class Peer {
       watches.remove().reply.cancel(false);
     }
     watchedAt = self.now();
-    var known = new Token(self.store().identity().clusterId(), Epoch.NONE, progress.seq());
+    var known = new Token(self.store().historyId(), Epoch.NONE, progress.seq());
     var watch =
         ask(new Ask(Ask.Kind.WATCH, member.group().partition(), known, new byte[0], self.wire()));
     long id = self.nextId();

@@ -93,7 +93,7 @@ public final class RunningNode implements AutoCloseable {
 
   /** Has {@link #close} remove it from the cluster's list, unless its group still needs it. */
   public void delistOnClose() {
-    leavesCluster = OptionalLong.of(service().clusterId());
+    leavesCluster = OptionalLong.of(node.join().store().identity().clusterId());
   }
 
   /** Stops as a crash would, which the disk is always ready for, but leaves the registry. */

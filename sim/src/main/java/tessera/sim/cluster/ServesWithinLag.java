@@ -58,8 +58,8 @@ final class ServesWithinLag implements Invariant {
     long lagNanos = nowNanos - lacking.getValue();
     if (machine.isServing() && lagNanos > limitNanos(machine)) {
       throw cluster.stuck(
-          "%s serves without seq %d, committed %.3f s ago"
-              .formatted(machine, lacking.getKey(), lagNanos / 1e9));
+          "%s serves without seq %d, committed %.3f s ago, under its limit of %s and those of %s"
+              .formatted(machine, lacking.getKey(), lagNanos / 1e9, machine.store().config().orElseThrow().enforcedMaxLag(), limits));
     }
   }
 
