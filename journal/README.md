@@ -99,6 +99,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Evidence between groups](evidence-between-groups.md)
 - [A new cluster with partitions](new-partitioned-cluster.md)
 - [A follower cluster and its promotions: designed and modelled, not built](followers.md)
+- [The link between a follower and its source](the-followers-link.md)
 - [Listings that 0.4.0 put in the wrong partition are reported, and not moved](misplaced-listings.md)
 
 ## Text, matching and ranking

@@ -1,5 +1,6 @@
 package tessera.sim;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,8 +27,16 @@ class SimulationTest {
     assertThat(campaign.problems()).as(campaign::firstFailureTrace).isEmpty();
   }
 
+  /** A seed has two clusters, and costs as much as a dozen of the others. */
+  @Test
+  void everySeedWithAFollowerPasses() {
+    Campaign campaign = Campaign.run(Simulation.FOLLOWERS, 0, 4 * CORES, Campaign.usualThreads(), _ -> {});
+
+    assertThat(campaign.problems()).as(campaign::firstFailureTrace).isEmpty();
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "FOLLOWERS", mode = EnumSource.Mode.EXCLUDE)
   void oneSeedRepeatsOneRunWithOrWithoutItsTrace(Simulation simulation) {
     List<Long> plain = fingerprints(simulation, false);
     assertThat(plain).doesNotHaveDuplicates().isEqualTo(fingerprints(simulation, true));
@@ -35,7 +44,7 @@ class SimulationTest {
 
   /** Identity hashes and the order of {@code Set.of} differ from one JVM to the next. */
   @ParameterizedTest
-  @CsvSource({"CLUSTER, 1", "CLUSTER, 2", "PARTITIONS, 1", "PARTITIONS, 2", "STORE, 1"})
+  @CsvSource({"CLUSTER, 1", "CLUSTER, 2", "PARTITIONS, 1", "PARTITIONS, 2", "FOLLOWERS, 1", "STORE, 1"})
   void anotherJvmPrintsTheSameTrace(Simulation simulation, long seed) throws Exception {
     List<String> trace = new ArrayList<>();
     long fingerprint = simulation.run(seed, trace::add).fingerprint();

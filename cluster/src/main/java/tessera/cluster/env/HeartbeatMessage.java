@@ -1,5 +1,6 @@
 package tessera.cluster.env;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -97,10 +98,21 @@ public sealed interface HeartbeatMessage extends Message {
     FIT
   }
 
-  /** The token names every write that was acknowledged more than this long ago. */
-  record FreshnessProof(Token token, long ageNanos) {
+  /**
+   * The token names every write that was acknowledged more than this long ago.
+   *
+   * @param ofCopies set by a follower's leader, which speaks only of what it has copied
+   */
+  record FreshnessProof(
+      Token token,
+      long ageNanos,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean ofCopies) {
+    public FreshnessProof(Token token, long ageNanos) {
+      this(token, ageNanos, null);
+    }
+
     public FreshnessProof olderBy(long nanos) {
-      return new FreshnessProof(token, ageNanos + nanos);
+      return new FreshnessProof(token, ageNanos + nanos, ofCopies);
     }
   }
 

@@ -106,8 +106,8 @@ public final class ClusterLink {
     exporter.tick();
     if (self.follows()) {
       self.source().tick();
-      context.commonSeq().update();
     }
+    context.commonSeq().update();
     if (asksTheSource()) {
       vouches.tick();
     }

@@ -27,7 +27,13 @@ public final class CommonSeq implements ReadPoint {
   public CommonSeq(LocalNode self, Freshness ofGroup) {
     this.self = self;
     this.ofGroup = ofGroup;
-    this.ofCluster = new Freshness(self, this::seqLimit, () -> Epoch.NONE, "reads of the whole cluster");
+    this.ofCluster = new Freshness(self, this::seqLimit, () -> Epoch.NONE, this::served);
+  }
+
+  private Optional<String> served() {
+    return self.follows()
+        ? Optional.of("reads of the source")
+        : Optional.of("reads across partitions").filter(_ -> self.group().isPartitioned());
   }
 
   @Override
@@ -66,13 +72,9 @@ public final class CommonSeq implements ReadPoint {
             : "its cluster is behind its source, or cannot hear it");
   }
 
+  /** The vouch says whose it is. A log that is empty or behind does not know the cluster's role. */
   private boolean isVouchedByOwnGroup() {
-    return !self.group().isPartitioned() && !self.follows();
-  }
-
-  /** Whether its group's leader is the primary that orders the writes. */
-  private boolean isInOwnersGroup() {
-    return self.group().ordersWrites() && !self.follows();
+    return !self.group().isPartitioned() && !ofGroup.restsOnCopies();
   }
 
   /** Hears which partitions have no node that serves. */
@@ -107,17 +109,18 @@ public final class CommonSeq implements ReadPoint {
 
   /** The primary's newest vouch, if this node's children have no other way to hear it. */
   public @Nullable FreshnessProof proof() {
-    return isInOwnersGroup() ? null : ofCluster.proof();
+    return self.group().ordersWrites() && !ofGroup.hearsAFollower() ? null : ofCluster.proof();
   }
 
   /** On a primary: the vouch for its builders. */
   public @Nullable FreshnessProof proofForBuilders() {
-    return isInOwnersGroup() ? ofGroup.proof() : ofCluster.proof();
+    ofCluster.takeVouchOf(ofGroup);
+    return ofCluster.proof();
   }
 
-  /** Call it as time passes, if there are partitions or a source. */
+  /** Call it as time passes. */
   public void update() {
-    if (isInOwnersGroup()) {
+    if (self.group().ordersWrites()) {
       ofCluster.takeVouchOf(ofGroup);
     }
     ofCluster.update();

@@ -31,14 +31,15 @@ public final class Freshness implements ReadPoint {
   private static final int MOST_PENDING = 1024;
 
   /** A time on the loop's elapsed clock, and the token that covers all before it. */
-  private record Mark(Token token, long asOfNanos, Epoch heardIn) {}
+  private record Mark(Token token, long asOfNanos, Epoch heardIn, boolean ofCopies) {}
 
   private final LocalNode self;
   private final LongSupplier readableSeq;
   private final Supplier<Epoch> epoch;
-  private final String served;
+  private final Supplier<Optional<String>> served;
   private final Deque<Mark> pending = new ArrayDeque<>();
   private @Nullable Mark heard;
+  private @Nullable Mark heardFromOwner;
   private OptionalLong signOfLifeAt = OptionalLong.empty();
 
   private volatile @Nullable Mark reached;
@@ -47,15 +48,15 @@ public final class Freshness implements ReadPoint {
 
   /** By the vouches of its own group's leader. */
   public Freshness(LocalNode self) {
-    this(self, () -> NO_LIMIT, self::epoch, "reads");
+    this(self, () -> NO_LIMIT, self::epoch, () -> Optional.of("reads"));
   }
 
   /**
    * @param readableSeq no later token counts as reached
    * @param epoch the one that the log must reach for a vouch that is heard now
-   * @param served what it serves, for the log
+   * @param served what it serves, if that is worth a line in the log
    */
-  Freshness(LocalNode self, LongSupplier readableSeq, Supplier<Epoch> epoch, String served) {
+  Freshness(LocalNode self, LongSupplier readableSeq, Supplier<Epoch> epoch, Supplier<Optional<String>> served) {
     this.self = self;
     this.readableSeq = readableSeq;
     this.epoch = epoch;
@@ -81,13 +82,24 @@ public final class Freshness implements ReadPoint {
   /** Takes a freshness proof whose age is counted up to now. */
   public void vouched(FreshnessProof proof) {
     long asOfNanos = self.loop().elapsedNanos() - proof.ageNanos();
-    take(new Mark(proof.token(), asOfNanos, epoch.get()), proof.ageNanos());
+    take(new Mark(proof.token(), asOfNanos, epoch.get(), proof.ofCopies() != null), proof.ageNanos());
   }
 
   void takeVouchOf(Freshness other) {
-    if (other.heard != null) {
-      take(other.heard, self.loop().elapsedNanos() - other.heard.asOfNanos());
+    Mark mark = other.heardFromOwner;
+    if (mark != null) {
+      take(mark, self.loop().elapsedNanos() - mark.asOfNanos());
     }
+  }
+
+  /** Whether it is only as fresh as a follower's copies. Any thread. */
+  boolean restsOnCopies() {
+    Mark mark = reached;
+    return mark != null && mark.ofCopies();
+  }
+
+  boolean hearsAFollower() {
+    return heard != null && heard.ofCopies();
   }
 
   private void take(Mark mark, long ageNanos) {
@@ -95,6 +107,7 @@ public final class Freshness implements ReadPoint {
       return;
     }
     heard = mark;
+    heardFromOwner = mark.ofCopies() ? heardFromOwner : mark;
     signOfLife(self.now() - ageNanos);
     if (pending.size() == MOST_PENDING) {
       pending.removeFirst();
@@ -107,7 +120,7 @@ public final class Freshness implements ReadPoint {
   public @Nullable FreshnessProof proof() {
     return heard == null
         ? null
-        : new FreshnessProof(heard.token(), self.loop().elapsedNanos() - heard.asOfNanos());
+        : new FreshnessProof(heard.token(), self.loop().elapsedNanos() - heard.asOfNanos(), heard.ofCopies() ? true : null);
   }
 
   /** For how long no primary has vouched and the roster has not changed. */
@@ -142,12 +155,12 @@ public final class Freshness implements ReadPoint {
     long lagNanos = lagNanos();
     if (!fenced && lagNanos > maxLagNanos) {
       fenced = true;
-      LOG.warn(
-          "Refusing {}: {} ms behind, which is past the lag limit", served, lagNanos / 1_000_000);
+      served.get().ifPresent(what -> LOG.warn(
+          "Refusing {}: {} ms behind, which is past the lag limit", what, lagNanos / 1_000_000));
     } else if (fenced && lagNanos <= maxLagNanos / 2) {
       // Only well inside the limit, so that a node near it does not flap.
       fenced = false;
-      LOG.info("Serving {} at snapshot {}", served, self.store().snapshots().readableSeq());
+      served.get().ifPresent(what -> LOG.info("Serving {} at snapshot {}", what, self.store().snapshots().readableSeq()));
     }
   }
 

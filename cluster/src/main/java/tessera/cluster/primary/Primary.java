@@ -420,7 +420,7 @@ public final class Primary implements RoleState {
     OptionalLong ageNanos = confirmations.ageNanos(id);
     if (builders.obstacle().isEmpty() && !closed && ageNanos.isPresent() && lease.isHeld()) {
       try (Snapshot newest = store.snapshots().newest()) {
-        context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong()));
+        context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong(), self.follows() ? true : null));
         if (self.group().ordersWrites() && !self.follows()) {
           Long round = self.group().isPartitioned() ? store.rounds().committed() : null;
           context

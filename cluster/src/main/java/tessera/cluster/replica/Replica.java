@@ -275,7 +275,7 @@ public final class Replica implements RoleState {
     if (proof != null) {
       ageNanos = proof.ageNanos() + probeAgeNanos.getAsLong();
       if (uplink == null || !uplink.hasDiverged()) {
-        context.freshness().vouched(new FreshnessProof(proof.token(), ageNanos));
+        context.freshness().vouched(proof.olderBy(probeAgeNanos.getAsLong()));
       }
     }
     if (uplink != null && uplink.parent().equals(from)) {

@@ -99,6 +99,38 @@ class FollowerLinkTest extends FollowerScenario {
   }
 
   @Test
+  void anEmptyNodeTakesNoVouchOfItsOwnClusterForTheSources() {
+    startBoth();
+    Machine emptied = follower.standbys().getFirst();
+    drop(link);
+    cluster.save(W);
+    cluster.runFor(limits().maxLag());
+
+    emptied.wipe();
+    emptied.start();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(emptied.store().log().copied()).isPresent();
+    assertThat(follower.machines()).noneMatch(Machine::isServing);
+  }
+
+  @Test
+  void anAnswerThatLayInTheLinkIsAsOldAsItsQuestion() {
+    startBoth();
+    var late = hold(across(FollowMessage.Newest.class));
+    cluster.runFor(ofMillis(500));
+    drop(across(FollowMessage.AskNewest.class).or(across(LogMessage.Append.class)));
+    cluster.runFor(ofMillis(200));
+    cluster.save(W);
+    cluster.runFor(limits().maxLag());
+
+    late.lift();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(follower.machines()).noneMatch(Machine::isServing);
+  }
+
+  @Test
   void theSourceWaitsForNothingAndTheFollowerCatchesUpAfterALongCut() {
     startBoth();
     long atCut = saveBatch().seq();
@@ -180,13 +212,16 @@ class FollowerLinkTest extends FollowerScenario {
   @Test
   void aWriteThatTheSourceHasNotCommittedNeverCrosses() {
     startBoth();
-    long before = freshSeq(follower.primary());
-    drop(sentBy(s1, s2).and(Cluster.carrying(LogMessage.Ack.class)));
+    cluster.runFor(A_WHILE);
+    drop(Cluster.carrying(LogMessage.Ack.class).and(link.negate()));
+    List<Packet> crossed = watch(link.and(packet -> packet.payloadBytes() > 0));
 
     var _ = cluster.put(p, W);
     cluster.runFor(ofMillis(900));
 
-    assertThat(follower.machines()).allMatch(node -> node.store().snapshots().newestSeq() == before);
+    assertThat(cluster.machines())
+        .anyMatch(node -> !node.store().log().last().equals(node.store().log().committed()));
+    assertThat(crossed).as("the records that crossed").isEmpty();
   }
 
   private static long bytesOf(List<Packet> packets) {

@@ -26,7 +26,7 @@ abstract class FollowerScenario extends Scenario {
   static final ReadConsistency FRESH =
       new ReadConsistency(List.of(), OptionalLong.empty(), true, Duration.ofSeconds(2));
 
-  @Parameter int partitions;
+  @Parameter int partitions = 1;
   Cluster follower;
   Predicate<Packet> link;
 

@@ -1,5 +1,6 @@
 package tessera.store.read;
 
+import tessera.store.id.Lineage;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
 import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
@@ -498,6 +499,11 @@ public final class SnapshotRegistry implements Snapshots {
         || seq <= evictedSeq
         || mayBeSkipped) {
       return TOO_STALE.because("this node does not have snapshot " + seq + "; another may");
+    }
+    Lineage lineage = latest.manifest().lineage();
+    if (lineage.follows() || lineage.timeline() > 0) {
+      // A follower that is behind skips snapshots, and all its nodes skip the same ones.
+      return SNAPSHOT_EXPIRED.because("this cluster has not kept snapshot " + seq);
     }
     return INVALID_REQUEST.because("at: " + seq + " names no snapshot; use one that a read gave");
   }
