@@ -1,35 +1,34 @@
 package tessera.acceptance;
 
-import tessera.verify.history.Answer;
-import tessera.bench.soak.Audit;
-import tessera.bench.cluster.Await;
-import tessera.bench.cluster.ClusterLimits;
-import tessera.bench.traffic.Driver;
-import java.time.Duration;
-import tessera.verify.history.History;
-import java.util.stream.IntStream;
-import tessera.verify.oracle.Json;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import tools.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
-import tessera.bench.cluster.Security;
-import tessera.verify.history.SentBatch;
-import java.util.stream.Stream;
-import tessera.verify.check.Verdict;
-import tessera.bench.workload.Workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static tessera.acceptance.Testbed.PATIENCE;
 
-import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Address;
+import tessera.bench.cluster.Await;
+import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.Security;
+import tessera.bench.soak.Audit;
+import tessera.bench.traffic.Driver;
+import tessera.bench.workload.Workload;
+import tessera.verify.check.Verdict;
+import tessera.verify.history.Answer;
+import tessera.verify.history.History;
+import tessera.verify.history.SentBatch;
+import tessera.verify.oracle.Json;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class FollowerIT {
   private static final ClusterLimits LIMITS = Testbed.limits(2, 10, 0);
@@ -43,7 +42,8 @@ class FollowerIT {
   @ParameterizedTest(name = "partitions: {0}")
   @ValueSource(ints = {1, 2})
   void clientsOfBothClustersSeeOneHistory(int partitions) throws Exception {
-    try (var source = LocalCluster.create(directory.resolve("a"), partitions, 1, LIMITS, Security.NONE);
+    try (var source =
+            LocalCluster.create(directory.resolve("a"), partitions, 1, LIMITS, Security.NONE);
         var follower = source.newFollower(directory.resolve("b"), 1);
         var driver = new Driver(addressesOf(source, follower), Duration.ofSeconds(60))) {
       List<String> near = driver.nodes().stream().filter(name -> name.startsWith("node")).toList();
@@ -76,7 +76,8 @@ class FollowerIT {
       source.down();
       near.forEach(node -> driver.history().add(new History.Restart(node, driver.nowNanos())));
       Eventually.holds(
-          () -> assertThat(driver.search(far.getFirst(), Json.object()).code()).isEqualTo("lagging"));
+          () ->
+              assertThat(driver.search(far.getFirst(), Json.object()).code()).isEqualTo("lagging"));
       source.up();
       rewrite(driver, far);
 

@@ -1,19 +1,19 @@
 package tessera.cli;
 
-import java.util.Objects;
-import java.util.Optional;
-import tessera.cluster.group.Source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Roster;
+import tessera.cluster.group.Source;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.index.text.Analysis;

@@ -1,17 +1,15 @@
 package tessera.cli;
 
-import tessera.cluster.group.ClusterRecord;
 import java.io.IOException;
-import tools.jackson.databind.JsonNode;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import picocli.CommandLine.Option;
-import tessera.client.Credentials;
 import tessera.client.NodeClient;
-import tessera.client.Reply;
+import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Source;
 import tessera.cluster.net.Address;
+import tools.jackson.databind.JsonNode;
 
 /** Makes a new cluster the follower of a running one. */
 final class FollowOption {
@@ -41,7 +39,8 @@ final class FollowOption {
 
   void requireAgreement(ClusterRecord existing) {
     if (!addresses.isEmpty() && existing.source() == null) {
-      throw new CommandFailure("the cluster already exists, and is no follower; nothing was changed");
+      throw new CommandFailure(
+          "the cluster already exists, and is no follower; nothing was changed");
     }
   }
 

@@ -1,6 +1,5 @@
 package tessera.cluster;
 
-import tessera.cluster.env.FollowMessage;
 import java.util.List;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
@@ -10,6 +9,7 @@ import tessera.cluster.api.Service;
 import tessera.cluster.election.Candidate;
 import tessera.cluster.env.AddresseeCheck;
 import tessera.cluster.env.Environment;
+import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Network;
 import tessera.cluster.env.Network.Envelope;
@@ -129,7 +129,8 @@ public final class Node implements Network.Listener, AutoCloseable {
       return true;
     }
     if (envelope.message() instanceof FollowMessage.Across across) {
-      boolean isWanted = !addressees.refuses(envelope.from().name(), across.clusterId(), envelope.to());
+      boolean isWanted =
+          !addressees.refuses(envelope.from().name(), across.clusterId(), envelope.to());
       if (isWanted) {
         router.routeAcross(envelope, across);
       }

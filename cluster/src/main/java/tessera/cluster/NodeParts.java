@@ -1,7 +1,5 @@
 package tessera.cluster;
 
-import tessera.cluster.follow.ClusterLink;
-import tessera.cluster.replication.LogExporter;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +15,7 @@ import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.env.StatusMessage.AskNodeReport;
 import tessera.cluster.env.StatusMessage.NodeReport;
+import tessera.cluster.follow.ClusterLink;
 import tessera.cluster.fresh.CommonSeq;
 import tessera.cluster.fresh.Freshness;
 import tessera.cluster.fresh.LatestTokenQueries;
@@ -27,6 +26,7 @@ import tessera.cluster.read.SnapshotSelector;
 import tessera.cluster.replication.BlobFetcher;
 import tessera.cluster.replication.Children;
 import tessera.cluster.replication.FileService;
+import tessera.cluster.replication.LogExporter;
 import tessera.cluster.replication.RecordAssembler;
 import tessera.cluster.role.GroupAgreement;
 import tessera.cluster.role.Inactive;

@@ -1,7 +1,5 @@
 package tessera.cluster;
 
-import tessera.cluster.follow.ClusterLink;
-import tessera.cluster.group.Source;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +16,9 @@ import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.ServerHealth;
 import tessera.cluster.api.Service;
+import tessera.cluster.follow.ClusterLink;
 import tessera.cluster.gather.Gatherer;
+import tessera.cluster.group.Source;
 import tessera.cluster.read.SnapshotSelector;
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;

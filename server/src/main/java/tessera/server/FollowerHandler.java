@@ -1,12 +1,12 @@
 package tessera.server;
 
-import tessera.index.Json;
 import tessera.cluster.api.NodeStatus;
-import tools.jackson.databind.node.ObjectNode;
 import tessera.cluster.api.Service;
+import tessera.index.Json;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Answers operators about following another cluster. */
 final class FollowerHandler {

@@ -109,7 +109,10 @@ final class Metrics {
         gauge("epoch", "The newest epoch that the node knows", node.epoch().value()),
         gauge("serving", "1 while the node serves reads", node.serving() ? 1 : 0),
         gauge("lag_seconds", "The most that the node may be behind", lagSeconds),
-        gauge("following", "1 in a follower, whose lag is behind its source", node.following() == null ? 0 : 1),
+        gauge(
+            "following",
+            "1 in a follower, whose lag is behind its source",
+            node.following() == null ? 0 : 1),
         gauge("snapshot", "The newest snapshot", store.snapshot()),
         gauge("oldest_snapshot", "The oldest snapshot kept", store.oldestSnapshot()),
         gauge("listings", "Listings in the newest snapshot", store.listings()),

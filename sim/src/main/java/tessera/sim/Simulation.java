@@ -1,11 +1,11 @@
 package tessera.sim;
 
-import tessera.sim.chaos.FollowerSimulation;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.sim.chaos.ClusterSimulation;
+import tessera.sim.chaos.FollowerSimulation;
 import tessera.sim.chaos.PartitionedSimulation;
 import tessera.sim.store.StoreSimulation;
 import tessera.sim.world.Coverage;

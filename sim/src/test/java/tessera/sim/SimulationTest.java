@@ -1,12 +1,12 @@
 package tessera.sim;
 
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -30,7 +30,8 @@ class SimulationTest {
   /** A seed has two clusters, and costs as much as a dozen of the others. */
   @Test
   void everySeedWithAFollowerPasses() {
-    Campaign campaign = Campaign.run(Simulation.FOLLOWERS, 0, 4 * CORES, Campaign.usualThreads(), _ -> {});
+    Campaign campaign =
+        Campaign.run(Simulation.FOLLOWERS, 0, 4L * CORES, Campaign.usualThreads(), _ -> {});
 
     assertThat(campaign.problems()).as(campaign::firstFailureTrace).isEmpty();
   }
@@ -44,7 +45,14 @@ class SimulationTest {
 
   /** Identity hashes and the order of {@code Set.of} differ from one JVM to the next. */
   @ParameterizedTest
-  @CsvSource({"CLUSTER, 1", "CLUSTER, 2", "PARTITIONS, 1", "PARTITIONS, 2", "FOLLOWERS, 1", "STORE, 1"})
+  @CsvSource({
+    "CLUSTER, 1",
+    "CLUSTER, 2",
+    "PARTITIONS, 1",
+    "PARTITIONS, 2",
+    "FOLLOWERS, 1",
+    "STORE, 1"
+  })
   void anotherJvmPrintsTheSameTrace(Simulation simulation, long seed) throws Exception {
     List<String> trace = new ArrayList<>();
     long fingerprint = simulation.run(seed, trace::add).fingerprint();

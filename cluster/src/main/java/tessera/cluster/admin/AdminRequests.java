@@ -1,6 +1,5 @@
 package tessera.cluster.admin;
 
-import tessera.store.id.Lineage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +36,7 @@ import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.Lineage;
 
 /**
  * What an operator asks of a node: how things stand, a handover, a removal, or a recovery by force.

@@ -1,7 +1,7 @@
 package tessera.cluster.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tessera.store.StoreStats;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;

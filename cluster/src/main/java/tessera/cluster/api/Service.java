@@ -1,11 +1,11 @@
 package tessera.cluster.api;
 
-import tessera.index.Refusal;
-import tessera.cluster.group.Source;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.group.Source;
+import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.OnInvalid;
 import tessera.store.config.ConfigChange;
@@ -71,7 +71,10 @@ public interface Service {
     return reconfigure(change, Caller.PATIENT);
   }
 
-  /** What clients know the cluster by, which a follower shares with its source. 0 until it has joined. */
+  /**
+   * What clients know the cluster by, which a follower shares with its source. 0 until it has
+   * joined.
+   */
   long clusterId();
 
   boolean isServing();

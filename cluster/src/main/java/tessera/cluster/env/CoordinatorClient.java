@@ -84,7 +84,10 @@ public final class CoordinatorClient {
       coordinator.glance(
           self.store().identity().clusterId(),
           self.group().primaryGroup(),
-          read -> read.map(Versioned::record).filter(this::isOfThisCluster).ifPresent(self.source()::learn));
+          read ->
+              read.map(Versioned::record)
+                  .filter(this::isOfThisCluster)
+                  .ifPresent(self.source()::learn));
     }
     if (polling || !self.passed(adrift ? eagerInterval() : POLL, polledAt)) {
       return;

@@ -1,12 +1,11 @@
 package tessera.cluster.env;
 
-import tessera.store.id.StreamPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Member;
 import tessera.store.checkpoint.Image;
-import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.id.StreamPosition;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
 

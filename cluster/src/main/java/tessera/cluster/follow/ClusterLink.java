@@ -1,31 +1,32 @@
 package tessera.cluster.follow;
 
+import java.util.Objects;
 import java.time.Duration;
-import tessera.cluster.env.FileMessage;
-import tessera.cluster.env.FollowMessage;
-import tessera.store.config.Formats;
-import tessera.cluster.env.HeartbeatMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
-import tessera.cluster.env.LocalNode;
-import tessera.cluster.replication.LogExporter;
-import tessera.store.id.LogId;
-import tessera.cluster.env.LogMessage;
 import java.util.Map;
-import tessera.cluster.group.Member;
-import tessera.cluster.env.Message;
-import tessera.cluster.role.NodeContext;
-import tessera.cluster.primary.Primary;
-import tessera.index.Refusal;
-import tessera.cluster.api.Role;
-import tessera.cluster.role.RoleState;
-import tessera.cluster.group.Source;
-import java.util.stream.Stream;
-import tessera.store.id.StreamPosition;
-import java.util.function.Supplier;
-import tessera.cluster.env.Timeouts;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.cluster.api.Role;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FollowMessage;
+import tessera.cluster.env.HeartbeatMessage;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.LogMessage;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Timeouts;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Source;
+import tessera.cluster.primary.Primary;
+import tessera.cluster.replication.LogExporter;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.role.RoleState;
+import tessera.index.Refusal;
+import tessera.store.config.Formats;
 import tessera.store.follow.SourceStream;
+import tessera.store.id.LogId;
+import tessera.store.id.StreamPosition;
 
 /** A node's dealings with another cluster, as a follower or as a source. */
 public final class ClusterLink {
@@ -69,7 +70,9 @@ public final class ClusterLink {
     }
   }
 
-  /** What a new follower must know of this cluster. Throws a {@link Refusal} if it can have none. */
+  /**
+   * What a new follower must know of this cluster. Throws a {@link Refusal} if it can have none.
+   */
   public Source asSource() {
     Formats formats =
         self.store()
@@ -127,7 +130,7 @@ public final class ClusterLink {
         roleState.get() instanceof Primary leader ? leader.streams() : List.of();
     for (SourceStream ended : List.copyOf(pullers.keySet())) {
       if (!streams.contains(ended)) {
-        pullers.remove(ended).close();
+        Objects.requireNonNull(pullers.remove(ended)).close();
       }
     }
     return streams.stream()

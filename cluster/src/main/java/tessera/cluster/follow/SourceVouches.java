@@ -1,23 +1,23 @@
 package tessera.cluster.follow;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.time.Duration;
+import java.util.OptionalLong;
 import tessera.cluster.env.FollowMessage;
+import tessera.cluster.env.FollowMessage.Newest;
 import tessera.cluster.env.HeartbeatMessage;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.role.NodeContext;
-import java.util.OptionalLong;
 import tessera.cluster.fresh.SentTimes;
+import tessera.cluster.role.NodeContext;
 import tessera.store.Store;
 import tessera.store.id.StreamPosition;
 import tessera.store.id.Token;
-import tessera.cluster.env.FollowMessage.Newest;
 
 /**
- * On a follower's primary: asks the source's primary where its log ends. An answer counts only
- * once this group has copied that far. It then vouches for the lag limit and for {@code fresh}.
+ * On a follower's primary: asks the source's primary where its log ends. An answer counts only once
+ * this group has copied that far. It then vouches for the lag limit and for {@code fresh}.
  */
 final class SourceVouches {
   private static final int MOST_PENDING = 1024;

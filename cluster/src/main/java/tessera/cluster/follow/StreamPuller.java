@@ -1,39 +1,38 @@
 package tessera.cluster.follow;
 
-import tessera.store.part.Blob;
-import tessera.cluster.replication.BlobFetcher;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
-import java.time.Duration;
-import tessera.cluster.env.FollowMessage;
 import java.util.HashMap;
-import tessera.cluster.env.IntervalTimer;
 import java.util.List;
-import tessera.cluster.env.LocalNode;
-import tessera.store.id.LogId;
-import tessera.cluster.env.LogMessage;
-import tessera.store.id.LogPosition;
-import tessera.store.log.LogRecord;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import tessera.cluster.group.Member;
-import tessera.store.blob.MergeDelta;
-import tessera.cluster.env.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.cluster.env.FileMessage.Chunk;
+import tessera.cluster.env.FollowMessage;
+import tessera.cluster.env.IntervalTimer;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.LogMessage;
+import tessera.cluster.env.Message;
+import tessera.cluster.env.Timeouts;
+import tessera.cluster.group.Member;
+import tessera.cluster.replication.BlobFetcher;
 import tessera.cluster.replication.RecordAssembler;
 import tessera.cluster.replication.RemoteLog;
-import java.util.stream.Stream;
-import tessera.store.id.StreamPosition;
-import tessera.cluster.env.Timeouts;
-import tessera.cluster.env.FileMessage.Chunk;
+import tessera.store.blob.MergeDelta;
 import tessera.store.follow.SourceStream;
 import tessera.store.follow.SourceStream.ImageOf;
 import tessera.store.follow.SourceStream.Records;
 import tessera.store.follow.SourceStream.Want;
+import tessera.store.id.LogPosition;
+import tessera.store.id.StreamPosition;
+import tessera.store.log.LogRecord;
+import tessera.store.part.Blob;
 
 /**
  * Brings a follower's leader what one of its streams wants, from one node of the source's group at
@@ -50,7 +49,9 @@ final class StreamPuller implements BlobFetcher.Listener {
 
   private static final Duration FILE_STALLED = Duration.ofSeconds(20);
 
-  /** A node that was lately copied has a short log, so one refusal does not show that it is gone. */
+  /**
+   * A node that was lately copied has a short log, so one refusal does not show that it is gone.
+   */
   private static final int REFUSALS_TO_BELIEVE = 3;
 
   /** One request to one node. */
@@ -132,20 +133,22 @@ final class StreamPuller implements BlobFetcher.Listener {
   }
 
   void onMessage(Member from, Message message) {
-    Session open = session;
-    if (!from.equals(peer)) {
-      return;
+    if (from.equals(peer) && message instanceof Chunk chunk) {
+      heardAt = self.now();
+      fetcher.onChunk(from, inOwnNames(chunk));
+    } else if (from.equals(peer) && session != null) {
+      onAnswer(from, session, message);
     }
+  }
+
+  private void onAnswer(Member from, Session open, Message message) {
     switch (message) {
-      case Chunk chunk -> {
-        heardAt = self.now();
-        fetcher.onChunk(from, inOwnNames(chunk));
-      }
       case LogMessage.Append append when isOf(open, append.session()) && open.log != null -> {
         open.log.onAppend(append);
         advance();
       }
-      case FollowMessage.Start start when isOf(open, start.session()) && open.timeline < start.position().timeline() -> {
+      case FollowMessage.Start start
+          when isOf(open, start.session()) && open.timeline < start.position().timeline() -> {
         startAt(start.position(), from, open);
         ask(from, open);
       }
@@ -198,8 +201,8 @@ final class StreamPuller implements BlobFetcher.Listener {
     leavePeer();
   }
 
-  private boolean isOf(@Nullable Session open, long id) {
-    if (open == null || open.id != id) {
+  private boolean isOf(Session open, long id) {
+    if (open.id != id) {
       return false;
     }
     heardAt = self.now();

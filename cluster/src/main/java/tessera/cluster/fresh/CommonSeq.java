@@ -1,6 +1,5 @@
 package tessera.cluster.fresh;
 
-import tessera.store.id.Lineage;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.HeartbeatMessage.FreshnessProof;
 import tessera.cluster.env.LocalNode;
 import tessera.store.id.Epoch;
+import tessera.store.id.Lineage;
 
 /**
  * The seq at which this node's clients read, and how far that may be behind. With partitions it is

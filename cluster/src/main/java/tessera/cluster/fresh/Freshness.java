@@ -56,7 +56,11 @@ public final class Freshness implements ReadPoint {
    * @param epoch the one that the log must reach for a vouch that is heard now
    * @param served what it serves, if that is worth a line in the log
    */
-  Freshness(LocalNode self, LongSupplier readableSeq, Supplier<Epoch> epoch, Supplier<Optional<String>> served) {
+  Freshness(
+      LocalNode self,
+      LongSupplier readableSeq,
+      Supplier<Epoch> epoch,
+      Supplier<Optional<String>> served) {
     this.self = self;
     this.readableSeq = readableSeq;
     this.epoch = epoch;
@@ -82,7 +86,9 @@ public final class Freshness implements ReadPoint {
   /** Takes a freshness proof whose age is counted up to now. */
   public void vouched(FreshnessProof proof) {
     long asOfNanos = self.loop().elapsedNanos() - proof.ageNanos();
-    take(new Mark(proof.token(), asOfNanos, epoch.get(), proof.ofCopies() != null), proof.ageNanos());
+    take(
+        new Mark(proof.token(), asOfNanos, epoch.get(), proof.ofCopies() != null),
+        proof.ageNanos());
   }
 
   void takeVouchOf(Freshness other) {
@@ -120,7 +126,10 @@ public final class Freshness implements ReadPoint {
   public @Nullable FreshnessProof proof() {
     return heard == null
         ? null
-        : new FreshnessProof(heard.token(), self.loop().elapsedNanos() - heard.asOfNanos(), heard.ofCopies() ? true : null);
+        : new FreshnessProof(
+            heard.token(),
+            self.loop().elapsedNanos() - heard.asOfNanos(),
+            heard.ofCopies() ? true : null);
   }
 
   /** For how long no primary has vouched and the roster has not changed. */
@@ -155,12 +164,23 @@ public final class Freshness implements ReadPoint {
     long lagNanos = lagNanos();
     if (!fenced && lagNanos > maxLagNanos) {
       fenced = true;
-      served.get().ifPresent(what -> LOG.warn(
-          "Refusing {}: {} ms behind, which is past the lag limit", what, lagNanos / 1_000_000));
+      served
+          .get()
+          .ifPresent(
+              what ->
+                  LOG.warn(
+                      "Refusing {}: {} ms behind, which is past the lag limit",
+                      what,
+                      lagNanos / 1_000_000));
     } else if (fenced && lagNanos <= maxLagNanos / 2) {
       // Only well inside the limit, so that a node near it does not flap.
       fenced = false;
-      served.get().ifPresent(what -> LOG.info("Serving {} at snapshot {}", what, self.store().snapshots().readableSeq()));
+      served
+          .get()
+          .ifPresent(
+              what ->
+                  LOG.info(
+                      "Serving {} at snapshot {}", what, self.store().snapshots().readableSeq()));
     }
   }
 

@@ -69,8 +69,7 @@ public final class Gatherer implements Partitions {
   /** Has other nodes' asks answered from now on. */
   public void listen() {
     var check = new AddresseeCheck(self);
-    network.answerWith(
-        local, (to, ask) -> check.refusesAsk(ask.snapshot().clusterId(), to));
+    network.answerWith(local, (to, ask) -> check.refusesAsk(ask.snapshot().clusterId(), to));
   }
 
   /** On the loop. */

@@ -1,7 +1,7 @@
 package tessera.cluster.group;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The cluster that a follower was made to follow.

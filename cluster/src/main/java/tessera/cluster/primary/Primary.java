@@ -1,6 +1,5 @@
 package tessera.cluster.primary;
 
-import tessera.store.follow.SourceStream;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +38,7 @@ import tessera.cluster.role.RoleState;
 import tessera.store.Store;
 import tessera.store.config.Config;
 import tessera.store.id.LogId;
+import tessera.store.follow.SourceStream;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.read.Snapshot;
@@ -420,7 +420,11 @@ public final class Primary implements RoleState {
     OptionalLong ageNanos = confirmations.ageNanos(id);
     if (builders.obstacle().isEmpty() && !closed && ageNanos.isPresent() && lease.isHeld()) {
       try (Snapshot newest = store.snapshots().newest()) {
-        context.freshness().vouched(new FreshnessProof(newest.token(), ageNanos.getAsLong(), self.follows() ? true : null));
+        context
+            .freshness()
+            .vouched(
+                new FreshnessProof(
+                    newest.token(), ageNanos.getAsLong(), self.follows() ? true : null));
         if (self.group().ordersWrites() && !self.follows()) {
           Long round = self.group().isPartitioned() ? store.rounds().committed() : null;
           context

@@ -1,6 +1,5 @@
 package tessera.cluster.replication;
 
-import java.util.function.UnaryOperator;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.cluster.env.FileMessage.AskChunk;
 import tessera.cluster.env.FileMessage.Chunk;

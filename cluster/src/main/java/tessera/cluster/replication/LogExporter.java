@@ -1,31 +1,31 @@
 package tessera.cluster.replication;
 
-import tessera.store.id.StreamPosition;
-import tessera.store.checkpoint.Backup;
-import tessera.store.part.Blob;
-import tessera.store.part.Blobs;
-import java.util.function.Consumer;
-import tessera.index.io.CorruptDataException;
 import java.time.Duration;
-import tessera.cluster.env.FileMessage;
-import tessera.cluster.env.FollowMessage;
-import tessera.store.config.Formats;
-import tessera.cluster.fresh.Freshness;
 import java.util.LinkedHashMap;
 import java.util.List;
-import tessera.cluster.env.LocalNode;
-import tessera.store.id.LogId;
-import tessera.cluster.env.LogMessage;
-import tessera.store.id.LogPosition;
 import java.util.Map;
-import tessera.cluster.group.Member;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.FileMessage;
+import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.FollowMessage.AskCopy;
 import tessera.cluster.env.FollowMessage.Pull;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.LogMessage;
+import tessera.cluster.fresh.Freshness;
+import tessera.cluster.group.Member;
+import tessera.index.io.CorruptDataException;
+import tessera.store.checkpoint.Backup;
+import tessera.store.config.Formats;
 import tessera.store.follow.Export;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.id.StreamPosition;
+import tessera.store.part.Blob;
+import tessera.store.part.Blobs;
 
 /**
  * Gives follower clusters this group's committed records, its files and its images. Nothing waits
@@ -133,7 +133,8 @@ public final class LogExporter {
                     bytes ->
                         self.sendInAnyOrder(
                             from,
-                            new FileMessage.Chunk(blob, ask.offset(), bytes.orElse(new byte[0]), null))),
+                            new FileMessage.Chunk(
+                                blob, ask.offset(), bytes.orElse(new byte[0]), null))),
             () -> files.onAskChunk(from, ask));
   }
 
@@ -150,7 +151,9 @@ public final class LogExporter {
     streams.values().removeIf(stream -> hasAnotherLog || !stream.isHeardWithin(STREAM_SILENT));
     for (Map.Entry<Key, HeldImage> each : List.copyOf(images.entrySet())) {
       HeldImage held = each.getValue();
-      if (hasAnotherLog || self.passed(COPY_SILENT, held.heardAt) || self.store().disk().isShort()) {
+      if (hasAnotherLog
+          || self.passed(COPY_SILENT, held.heardAt)
+          || self.store().disk().isShort()) {
         release(each.getKey());
       } else if (held.backup != null) {
         pin(held.backup.contents().image().at().position());

@@ -1,24 +1,24 @@
 package tessera.cluster.replication;
 
 import java.util.ArrayList;
-import tessera.index.io.CorruptDataException;
 import java.util.List;
-import tessera.cluster.env.LocalNode;
-import tessera.store.id.LogId;
-import tessera.cluster.env.LogMessage;
-import tessera.store.id.LogPosition;
-import tessera.store.log.LogRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.cluster.group.Member;
-import org.jspecify.annotations.Nullable;
-import tessera.store.file.UnknownFormatException;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.LogMessage.Append;
 import tessera.cluster.env.LogMessage.RecordPiece;
+import tessera.cluster.group.Member;
+import tessera.index.io.CorruptDataException;
+import tessera.store.file.UnknownFormatException;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.log.LogRecord;
 
 /**
- * A follower's end of one stream of another cluster's committed records. They are acknowledged
- * only when taken, so the sender's window bounds those that wait.
+ * A follower's end of one stream of another cluster's committed records. They are acknowledged only
+ * when taken, so the sender's window bounds those that wait.
  */
 public final class RemoteLog {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteLog.class);

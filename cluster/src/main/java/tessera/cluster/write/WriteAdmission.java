@@ -1,6 +1,5 @@
 package tessera.cluster.write;
 
-import tessera.store.follow.Promotion;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,7 @@ import tessera.index.Refusal.Code;
 import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
 import tessera.store.config.Formats;
+import tessera.store.follow.Promotion;
 import tessera.store.read.Snapshot;
 import tessera.store.write.Batch;
 import tessera.store.write.Requester;

@@ -46,7 +46,9 @@ import tessera.store.write.WriteOutcome;
 public final class WriteForwarder {
   private static final Duration HOLD = Duration.ofSeconds(1);
 
-  /** A follower hears late of its source's new primary, and cannot tell a handover from a failure. */
+  /**
+   * A follower hears late of its source's new primary, and cannot tell a handover from a failure.
+   */
   private static final Duration FOLLOWERS_HOLD = Duration.ofSeconds(4);
 
   /** How long a write is held through a handover, which takes seconds when the cores are busy. */
@@ -361,7 +363,8 @@ public final class WriteForwarder {
   }
 
   private Optional<Member> primary() {
-    return (self.follows() ? self.source().primary() : self.directory().primary()).filter(primary -> route.nextHopTo(primary).isPresent());
+    return (self.follows() ? self.source().primary() : self.directory().primary())
+        .filter(primary -> route.nextHopTo(primary).isPresent());
   }
 
   private void send(

@@ -1,17 +1,17 @@
 package tessera.sim.chaos;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
-import tessera.sim.world.Dice;
-import java.time.Duration;
 import tessera.sim.cluster.Layout;
-import java.util.List;
 import tessera.sim.cluster.Machine;
-import java.util.function.Predicate;
+import tessera.sim.world.Dice;
 import tessera.sim.world.SimulatedNetwork;
-import tessera.sim.world.World;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.sim.world.World;
 
 /**
  * One seed on a cluster and its follower: clients use both, through a storm in each and faults of
@@ -49,7 +49,10 @@ public final class FollowerSimulation {
   }
 
   private void run() {
-    world.note(() -> "%s, followed %d ms away by %s".formatted(source.layout(), oneWay.toMillis(), follower.layout()));
+    world.note(
+        () ->
+            "%s, followed %d ms away by %s"
+                .formatted(source.layout(), oneWay.toMillis(), follower.layout()));
     source.network().setLatency(Duration.ofNanos(dice.spread(50_000, 2_000_000)));
     source.network().setDistance(link, oneWay);
     ClusterSimulation.startUnevenly(source, dice);

@@ -1,6 +1,5 @@
 package tessera.sim.chaos;
 
-import tessera.sim.world.SimulatedNetwork.Packet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.Dice;
+import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.World;
 
 /** Decides when faults strike, whom, and for how long. */
@@ -98,7 +98,9 @@ final class Storm {
         .network()
         .observe(
             packet -> {
-              if (kind.isInstance(packet.message()) && isOwn(packet) && world.nanos() >= armedAtNanos[0]) {
+              if (kind.isInstance(packet.message())
+                  && isOwn(packet)
+                  && world.nanos() >= armedAtNanos[0]) {
                 armedAtNanos[0] = world.nanos() + dice.millis(500, 10_000).toNanos();
                 strikeSoon(
                     0.5, () -> cluster.machine(dice.chance(0.5) ? packet.from() : packet.to()));

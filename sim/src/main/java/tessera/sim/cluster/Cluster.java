@@ -1,8 +1,5 @@
 package tessera.sim.cluster;
 
-import tessera.store.id.Lineage;
-import org.jspecify.annotations.Nullable;
-import tessera.cluster.group.Source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -22,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.NodeSettings;
@@ -29,6 +27,7 @@ import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Group;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Roster;
+import tessera.cluster.group.Source;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.sim.probe.Reader;
@@ -43,6 +42,7 @@ import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.config.Limits;
 import tessera.store.id.GroupId;
+import tessera.store.id.Lineage;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -121,7 +121,10 @@ public final class Cluster {
     network = source == null ? new SimulatedNetwork(world) : source.network;
     coordinator =
         new SimulatedCoordinator(
-            world, new ClusterRecord(clusterId, config, Roster.INITIAL).following(source == null ? null : source.asSource()).forGroup(first));
+            world,
+            new ClusterRecord(clusterId, config, Roster.INITIAL)
+                .following(source == null ? null : source.asSource())
+                .forGroup(first));
     for (GroupId group : first.allGroups()) {
       groups.add(new SimulatedGroup(this, group));
       for (int i = 0; i < layout.nodes(); i++) {
@@ -543,8 +546,7 @@ public final class Cluster {
   public Violation stuck(String problem) {
     return new Violation(
         "%s%n  %s",
-        problem,
-        withPartner().stream().map(Cluster::describe).collect(Collectors.joining("\n  ")));
+        problem, withPartner().stream().map(Cluster::describe).collect(Collectors.joining("\n  ")));
   }
 
   private String describe() {

@@ -3,6 +3,7 @@ package tessera.sim.cluster;
 import java.util.HashMap;
 import java.util.Map;
 import tessera.store.Store;
+
 /**
  * Each timeline has one cluster that takes writes, and the next begins only when that cluster has
  * committed that it takes no more.

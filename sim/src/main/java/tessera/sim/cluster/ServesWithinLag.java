@@ -46,7 +46,8 @@ final class ServesWithinLag implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     long nowNanos = cluster.world().nanos();
-    if (machine.store().identity().groupId().ordersWrites() && !machine.store().lineage().follows()) {
+    if (machine.store().identity().groupId().ordersWrites()
+        && !machine.store().lineage().follows()) {
       noteLimit(machine.store());
     }
     long seq = machine.store().snapshots().readableSeq();
@@ -59,7 +60,12 @@ final class ServesWithinLag implements Invariant {
     if (machine.isServing() && lagNanos > limitNanos(machine)) {
       throw cluster.stuck(
           "%s serves without seq %d, committed %.3f s ago, under its limit of %s and those of %s"
-              .formatted(machine, lacking.getKey(), lagNanos / 1e9, machine.store().config().orElseThrow().enforcedMaxLag(), limits));
+              .formatted(
+                  machine,
+                  lacking.getKey(),
+                  lagNanos / 1e9,
+                  machine.store().config().orElseThrow().enforcedMaxLag(),
+                  limits));
     }
   }
 

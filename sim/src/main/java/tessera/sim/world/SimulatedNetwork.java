@@ -388,7 +388,10 @@ public final class SimulatedNetwork {
     long dueNanos =
         lastArrivalNanos.merge(
             Link.of(packet),
-            world.nanos() + dice.latencyNanos(latencyNanos) + extraNanos + (distant.test(packet) ? distanceNanos : 0),
+            world.nanos()
+                + dice.latencyNanos(latencyNanos)
+                + extraNanos
+                + (distant.test(packet) ? distanceNanos : 0),
             Math::max);
     world.afterNanos(dueNanos - world.nanos(), () -> arrive(packet, reached));
   }

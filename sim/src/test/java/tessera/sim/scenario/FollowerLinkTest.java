@@ -1,28 +1,27 @@
 package tessera.sim.scenario;
 
-import tessera.sim.cluster.Cluster;
-import tessera.store.id.Epoch;
-import tessera.cluster.env.FollowMessage;
-import tessera.sim.cluster.Layout;
-import tessera.store.config.Limits;
-import java.util.List;
-import tessera.cluster.env.LogMessage;
-import tessera.sim.cluster.Machine;
-import java.util.OptionalLong;
-import tessera.cluster.api.ReadConsistency;
-import tessera.sim.cluster.SimulatedGroup;
-import tessera.store.read.Snapshot;
-import tessera.cluster.env.WriteMessage;
-import tessera.store.write.WriteOutcome;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.sim.cluster.Cluster.sentBy;
 
+import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.env.FollowMessage;
+import tessera.cluster.env.LogMessage;
+import tessera.cluster.env.WriteMessage;
 import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.config.Limits;
+import tessera.store.id.Epoch;
 import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
 
 class FollowerLinkTest extends FollowerScenario {
   @Test
@@ -40,7 +39,9 @@ class FollowerLinkTest extends FollowerScenario {
     assertLevel();
     assertThat(follower.partition(0).leader().store().stats().segments())
         .isEqualTo(standby.store().stats().segments());
-    assertThat(bytesOf(crossed)).isPositive().isLessThan(bytesOf(toOneStandby) * partitions * 5 / 4);
+    assertThat(bytesOf(crossed))
+        .isPositive()
+        .isLessThan(bytesOf(toOneStandby) * partitions * 5 / 4);
   }
 
   @Test
@@ -74,7 +75,8 @@ class FollowerLinkTest extends FollowerScenario {
     var late = hold(across(LogMessage.Append.class));
     Limits old = limits();
     var longer =
-        new Limits(old.maxLag(), old.pinLease().plusSeconds(1), old.maxPinAge(), old.maxPinnedBytes(), 1);
+        new Limits(
+            old.maxLag(), old.pinLease().plusSeconds(1), old.maxPinAge(), old.maxPinnedBytes(), 1);
     cluster.await(cluster.setLimits(p, longer));
     world.after(ofMillis(700), late::lift);
 

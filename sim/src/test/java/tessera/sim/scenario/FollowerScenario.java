@@ -1,23 +1,23 @@
 package tessera.sim.scenario;
 
-import tessera.sim.cluster.Cluster;
-import java.time.Duration;
-import tessera.cluster.env.FollowMessage;
-import tessera.sim.cluster.Layout;
-import java.util.List;
-import tessera.sim.cluster.Machine;
-import tessera.cluster.env.Message;
-import java.util.OptionalLong;
-import java.util.function.Predicate;
-import tessera.cluster.api.ReadConsistency;
-import tessera.store.read.Snapshot;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.env.FollowMessage;
+import tessera.cluster.env.Message;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.read.Snapshot;
 
 /** A cluster and its follower, 70 ms apart, with one partition and with two. */
 @ParameterizedClass(name = "partitions: {0}")
@@ -45,7 +45,8 @@ abstract class FollowerScenario extends Scenario {
 
   static Predicate<Packet> across(Class<? extends Message> kind) {
     return packet ->
-        packet.message() instanceof FollowMessage.Across across && kind.isInstance(across.message());
+        packet.message() instanceof FollowMessage.Across across
+            && kind.isInstance(across.message());
   }
 
   /** Its newest seq, once it has all that was acknowledged. */

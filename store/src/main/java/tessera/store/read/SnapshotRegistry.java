@@ -1,6 +1,5 @@
 package tessera.store.read;
 
-import tessera.store.id.Lineage;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
 import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
@@ -34,6 +33,7 @@ import tessera.store.config.AncestorCluster;
 import tessera.store.file.DataFile;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.manifest.Manifest;
