@@ -126,7 +126,8 @@ final class NodeParts {
     admin = new AdminRequests(context, statusCollector, roleState);
 
     service =
-        new NodeService(context, roleState, reads, gatherer, writes, admin, link, backups, onDamage);
+        new NodeService(
+            context, roleState, reads, gatherer, writes, admin, link, backups, onDamage);
   }
 
   /** Call it once in each {@link #TICK}. */
