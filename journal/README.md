@@ -12,6 +12,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Deletes, snapshots and when a file may go](deletes-and-snapshots.md)
 - [Cleanup against standby reads](cleanup-against-standby-reads.md)
 - [Old snapshots on the heap](old-snapshots-on-the-heap.md)
+- [The feed of changes, on by default](feed-of-changes.md)
 - [The flush interval](flush-interval.md)
 - [The merge policy](merge-policy.md)
 - [Large merges, and how large a segment should be](large-merges.md)

@@ -1,14 +1,33 @@
-# A feed of changes: not built
+# The feed of changes, on by default
 
-The wish is an export with `since`, which gives just the listings that changed or were deleted after a token, at a cost that follows the changes. Nothing was coded. These ways were considered:
+[The earlier entry](unreleased/feed-of-changes.md) has the options and the design: each commit carries a sorted run of the ids that it changed, and a commit without one ends the history. This is what the port to log 6 changed.
 
-| way | what is wrong with it |
+## On by default
+
+A feed that must be turned on first has no history on the day that somebody needs it. But a fixed 512 MiB is too much for a small disk, and only the leader knows the disks.
+
+| option | verdict |
 | --- | --- |
-| Compare two pinned snapshots | A pin lasts minutes, so a consumer that pauses starts again from a whole export. After a merge, comparing costs the segment and not the changes. |
-| Read the log from that seq | A checkpoint drops the log, and a record names a deleted listing by its place in a segment that may be gone. |
-| Use the table of versions | It knows only ids that had a version, and not at which seq. |
-| Keep each listing's last seq | It needs a new segment format, a seq in every overlay, and tombstones for all deletes, with a floor of their own. |
+| A bound in the logged configuration alone | A store with a quota of 1 GB would give half of it to ids, and drop them all each time that it ran short. |
+| Each node trims by its own disk | Nodes would answer the same request differently. |
+| **The logged bound, and the leader logs the loss of the oldest runs past a thirty-second of the disk** | Chosen. It is the record that a short disk already used: a merge with no output. |
 
-The best seems a fifth: each commit writes a small sorted run of the ids that it changed, merged and expired as the runs of idempotency keys are. An export would take the union of the runs after `since`, and look
-each id up in its snapshot, where an absent one is a delete. It gets 410 once a run that it needs has expired. That adds a kind of part to every flush, checkpoint, backup, repair and change of partitions, and
-some 1 MB/s at 60,000 updates a second. It needs the simulator's proof, and a measurement of the write path, before it can be trusted.
+## Binding the token to the filter
+
+A consumer that widens its filter would never get the unchanged listings that now pass. So the token of an export ends in a hash of its `filter`, `exclude`, `scope` and `fields`, and `since` requires the same.
+
+| option | verdict |
+| --- | --- |
+| A second token in the last line | People would pass the first one, and programs that compare the last line would break. |
+| Accept a plain token with any filter | A consumer that narrows a whole copy keeps listings that no longer belong. |
+| The hash in place of the token's checksum | The length would stay, but a mistyped token could name another snapshot. |
+| **A longer token, only for an export that selects** | Chosen. Every request takes it as the plain one. 0.5.0's Java client reads no cluster id from it, and treats it as opaque. |
+
+The hash is of the request's JSON with sorted members, and not of its meaning. So `"price": 5` and `"price": [5]` differ, which costs a clear refusal. `part` is left out, so that the number of slices may change.
+
+## What else differs
+
+- **A patch can now create a listing,** by bringing back a put that a filter kept out. The old code for a batch with a filter noted only the positions that it deleted or patched, and its puts. It now notes every line that was neither stale nor missing. I found that by reading.
+- A restore with partitions, and the alignment of a new cluster, end the history. The earlier build kept it for equal layouts, but a best-effort backup's partitions may lack rounds, and no run names those.
+- Until the formats rise no run is made, and no token is longer.
+- The consumer runs in a quarter of the ordinary seeds of the simulator, with one partition and with several. So it meets every fault, forced recovery and restore that they have.

@@ -2,6 +2,7 @@ package tessera.cli;
 
 import java.io.Console;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,18 @@ final class ExportCommand implements Callable<Integer> {
       description = "Only the values that do not fit this field, for import --patch to convert.")
   @Nullable String misfits;
 
+  @Option(
+      names = "--since",
+      paramLabel = "TOKEN",
+      description = "Only the changes after an earlier export, as NDJSON puts and deletes.")
+  @Nullable String since;
+
+  @Option(
+      names = "--save-token",
+      paramLabel = "FILE",
+      description = "Once the export is whole, write the token for the next --since here.")
+  @Nullable Path tokenFile;
+
   @Spec CommandSpec spec;
 
   /** The output is opened first, so that any failure spoils a pipe. */
@@ -103,6 +116,9 @@ final class ExportCommand implements Callable<Integer> {
       throw new CommandFailure("--parts must be from 1 to " + MAX_PARTS);
     }
     FileFormat layout = format.of(file);
+    if (since != null && layout != FileFormat.NDJSON) {
+      throw new CommandFailure("--since writes only NDJSON");
+    }
     var progress = new Progress(spec.commandLine().getErr());
     try (var cluster = ClusterConnection.to(target)) {
       Tessera tessera = cluster.tessera();
@@ -113,7 +129,9 @@ final class ExportCommand implements Callable<Integer> {
       List<String> columns =
           new ArrayList<>(layout.isTable() ? columns(cluster, query) : List.of());
       long floor = 0;
-      if (!noVersions && selection.fields.isEmpty()) {
+      if (since != null) {
+        query = query.since(since);
+      } else if (!noVersions && selection.fields.isEmpty()) {
         JsonNode config = tessera.config(chosen);
         if (hasVersions(config, progress)) {
           columns.addAll(MetadataMembers.COLUMNS);
@@ -130,15 +148,21 @@ final class ExportCommand implements Callable<Integer> {
       var exporter =
           new Exporter(
               tessera,
-              ExportLayout.of(layout, new JsonLines(cluster.schema(), misfits), columns),
+              since != null
+                  ? ExportLayout.ofChanges()
+                  : ExportLayout.of(layout, new JsonLines(cluster.schema(), misfits), columns),
               progress);
       long listings = exporter.run(query, floor, count, output);
+      if (tokenFile != null) {
+        Files.writeString(tokenFile, exporter.token() + "\n");
+      }
+      String deletes = since == null ? "; remembered deletes: " : "; deletes: ";
       progress.say(
           "Exported %s from snapshot %d%s."
               .formatted(
                   progress.tally(listings),
                   snapshot,
-                  exporter.deletes() == 0 ? "" : "; remembered deletes: " + exporter.deletes()));
+                  exporter.deletes() == 0 ? "" : deletes + exporter.deletes()));
     } finally {
       progress.clear();
     }

@@ -15,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The limits that hold for a whole cluster, as far as the command line gives them. */
 final class LimitOptions {
   private static final String AUTO = "auto";
+  private static final String NONE = "none";
 
   @Option(
       names = "--max-lag",
@@ -49,11 +50,30 @@ final class LimitOptions {
           "How long a deleted listing keeps its versions, once `set --version-unit` has said that they are times. A new cluster has 24h.")
   @Nullable Duration keepDeletes;
 
+  @Option(
+      names = "--keep-changes",
+      paramLabel = "SIZE",
+      converter = SizeOrNone.class,
+      description =
+          "How much each partition keeps of the ids of changed listings, for `export --since`. 'none' keeps none. A new cluster has 512MiB.")
+  @Nullable Long keepChanges;
+
+  static final class SizeOrNone implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) throws Exception {
+      return parseSize(text, NONE);
+    }
+  }
+
   static final class SizeOrAuto implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) throws Exception {
-      return text.equals(AUTO) ? 0 : Main.converter(Units::parseSize).convert(text).bytes();
+      return parseSize(text, AUTO);
     }
+  }
+
+  private static long parseSize(String text, String zero) throws Exception {
+    return text.equals(zero) ? 0 : Main.converter(Units::parseSize).convert(text).bytes();
   }
 
   /** Those that were given, and the defaults for the rest. */
@@ -74,7 +94,8 @@ final class LimitOptions {
         requireNonNullElse(maxPinnedBytes, usual.maxPinnedBytes()),
         nodesPerDisk,
         requireNonNullElse(keepDeletes, usual.keepDeletes()),
-        null);
+        null,
+        keptChangesBytes());
   }
 
   /** Those that were given, as the HTTP API names them. */
@@ -84,6 +105,9 @@ final class LimitOptions {
     put(given, "pin_lease_ms", pinLease);
     put(given, "max_pin_age_ms", maxPinAge);
     put(given, "keep_deletes_ms", keepDeletes);
+    if (keepChanges != null) {
+      given.put("keep_changes_bytes", keptChangesBytes());
+    }
     return maxPinnedBytes == null ? given : given.put("max_pinned_bytes", maxPinnedBytes);
   }
 
@@ -97,7 +121,28 @@ final class LimitOptions {
     if (maxPinnedBytes != null && maxPinnedBytes != actual.maxPinnedBytes()) {
       differences.add("--max-pinned-bytes " + formatPinnedBytes(actual.maxPinnedBytes()));
     }
+    if (keepChanges != null && keepChanges != actual.keptChangesBytes()) {
+      differences.add("--keep-changes " + formatKeptChanges(actual.keptChangesBytes()));
+    }
     return differences;
+  }
+
+  private @Nullable Long keptChangesBytes() {
+    Long bytes = keepChanges;
+    if (bytes != null
+        && bytes != 0
+        && (bytes < Limits.MIN_KEPT_CHANGES_BYTES || bytes > Limits.MAX_KEPT_CHANGES_BYTES)) {
+      throw new CommandFailure(
+          "--keep-changes must be none, or from %s to %s"
+              .formatted(
+                  formatKeptChanges(Limits.MIN_KEPT_CHANGES_BYTES),
+                  formatKeptChanges(Limits.MAX_KEPT_CHANGES_BYTES)));
+    }
+    return bytes;
+  }
+
+  static String formatKeptChanges(long bytes) {
+    return bytes == 0 ? NONE : Units.format(new Units.Size(bytes));
   }
 
   static String formatPinnedBytes(long bytes) {

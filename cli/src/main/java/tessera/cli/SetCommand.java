@@ -114,7 +114,8 @@ final class SetCommand implements Callable<Integer> {
 
   private void print(JsonNode values, String format) {
     for (Map.Entry<String, JsonNode> limit : values.properties()) {
-      String option = "--" + limit.getKey().replace("_ms", "").replace('_', '-');
+      String option =
+          "--" + limit.getKey().replaceAll("_ms$|(?<=changes)_bytes$", "").replace('_', '-');
       spec.commandLine()
           .getOut()
           .printf(format, option, describe(limit.getKey(), limit.getValue()));
@@ -124,6 +125,9 @@ final class SetCommand implements Callable<Integer> {
   private static String describe(String name, JsonNode value) {
     if (name.endsWith("_ms")) {
       return Units.format(Duration.ofMillis(value.asLong()));
+    }
+    if (name.equals("keep_changes_bytes")) {
+      return LimitOptions.formatKeptChanges(value.asLong());
     }
     return name.endsWith("_bytes")
         ? LimitOptions.formatPinnedBytes(value.asLong())

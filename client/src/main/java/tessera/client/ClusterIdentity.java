@@ -39,11 +39,13 @@ final class ClusterIdentity {
   }
 
   Origin ofToken(String token) {
-    if (token.length() != TOKEN_CHARS) {
+    if (token.length() < TOKEN_CHARS) {
       return Origin.UNSTATED;
     }
     try {
-      long cluster = ByteBuffer.wrap(Base64.getUrlDecoder().decode(token)).getLong(1);
+      long cluster =
+          ByteBuffer.wrap(Base64.getUrlDecoder().decode(token.substring(0, TOKEN_CHARS)))
+              .getLong(1);
       return ofCluster(Long.toString(cluster));
     } catch (IllegalArgumentException notBase64) {
       return Origin.UNSTATED;

@@ -13,6 +13,7 @@ final class ExportLeg implements AutoCloseable {
   private static final String LISTING = "{\"listing\":";
   private static final String VERSIONS = "{\"versions\":";
 
+  private static final String DELETED = "{\"deleted\":";
   private static final String EARLY = ",\"early\":";
 
   sealed interface Line {}
@@ -68,7 +69,7 @@ final class ExportLeg implements AutoCloseable {
   Line next() throws IOException {
     String line = upcoming.isEmpty() ? readLine() : upcoming;
     upcoming = "";
-    if (line.startsWith(LISTING) || line.startsWith(VERSIONS)) {
+    if (line.startsWith(LISTING) || line.startsWith(VERSIONS) || line.startsWith(DELETED)) {
       // A proxy may end a cut response as if it were whole. Another line proves that this one is.
       upcoming = readLine();
       return new Item(listing(line));
@@ -114,6 +115,9 @@ final class ExportLeg implements AutoCloseable {
   private static Listing listing(String line) {
     if (line.startsWith(LISTING)) {
       return new Listing(line.substring(LISTING.length(), line.length() - 1), null);
+    }
+    if (line.startsWith(DELETED)) {
+      return new Listing("{\"id\":" + line.substring(DELETED.length()), null, /* deleted= */ true);
     }
     try (JsonParser parser = Reply.JSON.createParser(line)) {
       parser.nextToken();

@@ -124,8 +124,8 @@ public final class ExportStream implements Iterable<Listing>, AutoCloseable {
   }
 
   private void take(Listing listing) {
-    if (listing.isDeleted()) {
-      // These are not counted off, since one may expire between two responses.
+    if (listing.versions().filter(Versions::isDeleted).isPresent()) {
+      // Remembered deletes are not counted off, since one may expire between two responses.
       if (deletesSinceCursor.add(listing.id())) {
         ahead = listing;
         route.progressed();

@@ -13,15 +13,22 @@ public final class Listing {
   // An export's listings are often only passed on, so they are parsed when first asked about.
   private final @Nullable String text;
   private final @Nullable Versions versions;
+  private final boolean deleted;
   private volatile @Nullable JsonNode json;
 
   Listing(JsonNode json) {
     this.text = null;
     this.versions = null;
+    this.deleted = false;
     this.json = json;
   }
 
   Listing(String text, @Nullable Versions versions) {
+    this(text, versions, versions != null && versions.isDeleted());
+  }
+
+  Listing(String text, @Nullable Versions versions, boolean deleted) {
+    this.deleted = deleted;
     this.text = text;
     this.versions = versions;
   }
@@ -36,10 +43,11 @@ public final class Listing {
   }
 
   /**
-   * Whether it is a remembered delete, from an export {@link Query#withDeleted}. It has only an id.
+   * Whether it is a delete, from an export {@link Query#withDeleted} or {@link Query#since}. It has
+   * only an id.
    */
   public boolean isDeleted() {
-    return versions != null && versions.isDeleted();
+    return deleted;
   }
 
   /** Binds the listing to a record or a bean, ignoring the fields that it lacks. */

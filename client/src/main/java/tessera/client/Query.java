@@ -317,6 +317,15 @@ public final class Query {
     return once("part", List.of(index, parts));
   }
 
+  /**
+   * Exports only what has changed after the {@link ExportStream#token} of an earlier export with
+   * the same filters and fields, in the order of ids. A listing that is gone, or no longer passes
+   * the filters, {@link Listing#isDeleted}. It gets status 410 unless all those changes are known.
+   */
+  public Query since(String token) {
+    return with("since", token);
+  }
+
   /** Exports each listing with its {@link Listing#versions}. */
   public Query withVersions() {
     return with("versions", true);

@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
 import tessera.index.text.Synonyms;
 import tessera.index.updates.PatchSet;
+import tessera.store.changes.ChangeHistory;
+import tessera.store.changes.IdRun;
 import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.config.AncestorCluster;
 import tessera.store.config.Config;
@@ -93,7 +95,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   new SourceOffsets(List.of(new SourceOffset(1, 2, 3))),
                   FollowState.NONE),
               new Manifest.Settings(
-                  new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT),
+                  new Config(Shop.SCHEMA.toJson(), Limits.DEFAULT.keepingChanges(1 << 20)),
                   Shop.SCHEMA,
                   null,
                   Synonyms.NONE,
@@ -102,6 +104,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   List.of(segment.delete(new int[] {1, 7}).patch(PatchSets.sound())),
                   List.of(),
                   3,
+                  new ChangeHistory(List.of(new IdRun(segment.part(), segmentFile, 5)), 2),
                   new Prepared(prepare, List.of(segment))));
       DataFile file = scratch.create("checkpoint");
       CheckpointCodec.write(manifest, CheckpointCodec.Use.ANY_NODE, file, () -> false);

@@ -44,15 +44,26 @@ final class ConfigChangeHandler {
             takeDuration(arguments, "max_lag_ms"),
             takeDuration(arguments, "pin_lease_ms"),
             takeDuration(arguments, "max_pin_age_ms"),
-            takePinnedBytes(arguments),
+            takeBytes(
+                arguments,
+                "max_pinned_bytes",
+                Limits.MIN_PINNED_BYTES,
+                MAX_PINNED_BYTES,
+                "half of the free space"),
             takeDuration(arguments, "keep_deletes_ms"),
             floor.isPresent() ? floor.getAsLong() : null,
-            takeUnit(arguments));
+            takeUnit(arguments),
+            takeBytes(
+                arguments,
+                "keep_changes_bytes",
+                Limits.MIN_KEPT_CHANGES_BYTES,
+                Limits.MAX_KEPT_CHANGES_BYTES,
+                "none"));
     boolean isForced = arguments.takeFlag("force");
     arguments.refuseRest();
     if (change.equals(new ConfigChange.SetLimits(null, null, null, null, null))) {
       throw INVALID_REQUEST.because(
-          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes, keep_deletes_ms, version_floor or version_unit");
+          "body: needs max_lag_ms, pin_lease_ms, max_pin_age_ms, max_pinned_bytes, keep_deletes_ms, keep_changes_bytes, version_floor or version_unit");
     }
     if (floor.isEmpty() || isForced) {
       submit(exchange, change);
@@ -133,11 +144,12 @@ final class ConfigChangeHandler {
     return millis.isPresent() ? Duration.ofMillis(millis.getAsLong()) : null;
   }
 
-  private static @Nullable Long takePinnedBytes(Arguments arguments) {
-    OptionalLong bytes = arguments.takeNumber("max_pinned_bytes", MAX_PINNED_BYTES);
-    if (bytes.orElse(0) > 0 && bytes.getAsLong() < Limits.MIN_PINNED_BYTES) {
+  private static @Nullable Long takeBytes(
+      Arguments arguments, String name, long least, long most, String meaningOfZero) {
+    OptionalLong bytes = arguments.takeNumber(name, most);
+    if (bytes.orElse(0) > 0 && bytes.getAsLong() < least) {
       throw INVALID_REQUEST.because(
-          "max_pinned_bytes: must be at least 1 MiB, or 0 for half of the free space");
+          "%s: must be at least %d MiB, or 0 for %s".formatted(name, least >> 20, meaningOfZero));
     }
     return bytes.isPresent() ? bytes.getAsLong() : null;
   }

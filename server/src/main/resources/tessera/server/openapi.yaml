@@ -1321,6 +1321,11 @@ components:
             misfits:
               type: string
               description: Only the listings whose value for this added field does not fit its type, and so is not indexed.
+            since:
+              type: string
+              description: >-
+                The `token` of an earlier export with the same `filter`, `exclude`, `scope` and `fields`. Only the listings that were changed or deleted after it come, in the order of their ids.
+                It gets 410 unless all those changes are known, and cannot go with `q`, `versions`, `deleted` or `misfits`.
     Versions:
       type: object
       properties:
@@ -1353,6 +1358,10 @@ components:
           properties:
             listing: {$ref: "#/components/schemas/Listing"}
             versions: {$ref: "#/components/schemas/Versions"}
+        - type: object
+          required: [deleted]
+          properties:
+            deleted: {type: string, description: 'With `since`, the id of a changed listing that is absent, or does not pass the filters.'}
         - type: object
           required: [cursor]
           properties:
@@ -1421,6 +1430,7 @@ components:
         max_pin_age_ms: {type: integer, format: int64}
         max_pinned_bytes: {type: integer, format: int64, description: 0 is half of the space that live data and the headroom leave free.}
         keep_deletes_ms: {type: integer, format: int64, description: 'How far the version floor stays behind the clock, if `version_unit` is not `none`.'}
+        keep_changes_bytes: {type: integer, format: int64, description: 'How much each partition keeps of the ids of changed listings: 0, or from 1 MiB to 16 GiB.'}
         version_floor:
           type: integer
           format: int64

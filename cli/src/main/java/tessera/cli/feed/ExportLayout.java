@@ -64,6 +64,22 @@ public record ExportLayout(
     };
   }
 
+  /** Changes, as the lines of a batch that would make them. */
+  public static ExportLayout ofChanges() {
+    return new ExportLayout(
+        "",
+        changes -> changes.stream().map(ExportLayout::operation).collect(joining()),
+        row -> row + "\n",
+        "",
+        "",
+        "",
+        CutPoints.IN_A_LINE);
+  }
+
+  private static String operation(Listing change) {
+    return (change.isDeleted() ? "{\"delete\":" : "{\"put\":") + change + "}\n";
+  }
+
   private static String joined(List<Listing> listings, JsonLines lines, String separator) {
     return listings.stream().map(lines::marked).collect(joining(separator));
   }

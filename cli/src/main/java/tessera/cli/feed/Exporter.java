@@ -23,6 +23,7 @@ public final class Exporter {
   private final Progress progress;
   private final AtomicLong deletes = new AtomicLong();
   private final AtomicLong written = new AtomicLong();
+  private volatile String token = "";
 
   public Exporter(Tessera tessera, ExportLayout layout, Progress progress) {
     this.tessera = tessera;
@@ -44,6 +45,11 @@ public final class Exporter {
     output.write(written.get() + deletes.get() > 0 ? layout.end() : layout.endOfNone());
     output.finish();
     return written.get();
+  }
+
+  /** That of its run, for a later export of the changes. */
+  public String token() {
+    return token;
   }
 
   /** How many remembered deletes it has written besides. */
@@ -75,6 +81,7 @@ public final class Exporter {
     List<Listing> run = new ArrayList<>();
     long chars = 0;
     try (ExportStream listings = tessera.export(part)) {
+      token = listings.token();
       for (Listing listing : listings) {
         run.add(listing);
         chars += listing.toString().length();

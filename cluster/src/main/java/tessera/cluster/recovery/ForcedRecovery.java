@@ -389,6 +389,7 @@ public final class ForcedRecovery {
             part ->
                 switch (part.kind()) {
                   case KEYS -> "idempotency keys";
+                  case IDS -> "the feed of changes";
                   case VERSIONS -> "versions";
                   case CHANGES -> "changes, without which their segment goes too";
                   case SEGMENT, PREPARED, IMAGE -> "listings";

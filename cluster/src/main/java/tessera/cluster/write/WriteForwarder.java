@@ -171,13 +171,17 @@ public final class WriteForwarder {
   /** Any thread. */
   public CompletableFuture<WriteOutcome> reconfigure(
       ConfigChange change, @Nullable String key, Caller caller) {
-
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
-    send(
-        id -> new Reconfigure(id, change, key, ClockReading.NONE),
-        caller,
-        () -> {},
-        result::complete);
+    change
+        .objectionIn(formats())
+        .ifPresentOrElse(
+            why -> result.complete(refused(why)),
+            () ->
+                send(
+                    id -> new Reconfigure(id, change, key, ClockReading.NONE),
+                    caller,
+                    () -> {},
+                    result::complete));
     return result;
   }
 
@@ -202,10 +206,14 @@ public final class WriteForwarder {
     return result;
   }
 
+  private Formats formats() {
+    return self.store().config().map(Config::formats).orElse(Formats.PREVIOUS);
+  }
+
   /** Any thread. A primary of the previous release could not read the request. */
   public CompletableFuture<WriteOutcome> raiseOffsets(SourceOffsets reached) {
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
-    SourceOffsets.objectionIn(self.store().config().map(Config::formats).orElse(Formats.PREVIOUS))
+    SourceOffsets.objectionIn(formats())
         .ifPresentOrElse(
             why -> result.complete(refused(why)),
             () ->

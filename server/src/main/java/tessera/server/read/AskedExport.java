@@ -24,6 +24,7 @@ final class AskedExport {
     ParsedExport.Extras extras = export.extras();
     ObjectNode all = Json.MAPPER.createObjectNode().setAll(export.members());
     all.put("versions", extras.versions()).put("deleted", extras.deleted());
+    all.put("since", extras.since() == null ? null : extras.since().encode());
     return Json.MAPPER.writeValueAsBytes(all.put("misfits", extras.misfits()));
   }
 
@@ -70,21 +71,23 @@ final class AskedExport {
     var parsing = AllocationMeter.started();
     var wanted = ExportShare.Wanted.decode(ask.body());
     var members = (ObjectNode) Json.MAPPER.readTree(wanted.request());
+    String since = members.remove("since").stringValue(null);
     var extras =
         new ParsedExport.Extras(
             members.remove("versions").booleanValue(),
             members.remove("deleted").booleanValue(),
-            members.remove("misfits").stringValue(null));
+            members.remove("misfits").stringValue(null),
+            since == null ? null : ExportToken.parse(since));
     ParsedExport export = ParsedExport.of(members, extras, read);
     parsing.stop();
     var share = new ExportShare();
-    var lines =
-        new ExportLines(
-            export,
-            export.placeOf(wanted.after()),
-            limiter,
-            new ExportLines.Asked(
-                wanted.decisions(), share, ask.partition(), read.partitionCount()));
+    ParsedExport.Place after = export.placeOf(wanted.after());
+    var asked =
+        new ExportLines.Asked(wanted.decisions(), share, ask.partition(), read.partitionCount());
+    ExportText lines =
+        export.isOfChanges()
+            ? new ChangeLines(export, after, limiter, asked)
+            : new ExportLines(export, after, limiter, asked);
     long endNanos = System.nanoTime() + SHARE_NANOS;
     try (SearchMemory.Account account = memory.open()) {
       Runnable check =

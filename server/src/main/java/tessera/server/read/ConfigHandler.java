@@ -168,6 +168,7 @@ public final class ConfigHandler {
         .put("max_pin_age_ms", limits.maxPinAge().toMillis())
         .put("max_pinned_bytes", limits.maxPinnedBytes())
         .put("keep_deletes_ms", limits.keepDeletes().toMillis())
+        .put("keep_changes_bytes", limits.keptChangesBytes())
         .put("version_floor", limits.floor().value())
         .put("version_unit", limits.floor().unit().label());
     PendingLag pending = config.pendingLag();

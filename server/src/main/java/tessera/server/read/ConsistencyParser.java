@@ -34,7 +34,7 @@ final class ConsistencyParser {
     fresh = arguments.takeFlag("fresh");
     waitMillis = arguments.takeNumber("wait_ms", MAX_WAIT_MILLIS).orElse(DEFAULT_WAIT_MILLIS);
     if (token != null) {
-      tokens.add(Token.parse(token));
+      tokens.add(ExportToken.parse(token).snapshot());
     }
   }
 
@@ -44,7 +44,7 @@ final class ConsistencyParser {
       return arguments.takeNumber("at", Long.MAX_VALUE);
     }
     try {
-      tokens.add(Token.parse(Objects.requireNonNull(arguments.takeText("at"))));
+      tokens.add(ExportToken.parse(Objects.requireNonNull(arguments.takeText("at"))).snapshot());
     } catch (Refusal malformed) {
       throw INVALID_REQUEST.because("at: must be an integer, or the token that a read returned");
     }
@@ -61,6 +61,21 @@ final class ConsistencyParser {
     var consistencyParser = new ConsistencyParser(arguments);
     consistencyParser.follow(cursor, newest);
     return consistencyParser.agreed();
+  }
+
+  /** Takes the token after which changes are wanted, if there is one. The snapshot must hold it. */
+  @Nullable ExportToken takeSince(Arguments arguments) {
+    String since = arguments.takeText("since");
+    if (since == null) {
+      return null;
+    }
+    try {
+      ExportToken parsed = ExportToken.parse(since);
+      tokens.add(parsed.snapshot());
+      return parsed;
+    } catch (Refusal malformed) {
+      throw INVALID_REQUEST.because("since: must be the token that an export returned");
+    }
   }
 
   /** Has the read go on from the cursor, in its snapshot or else in the newest. */

@@ -54,12 +54,16 @@ public final class ExportHandler implements AutoCloseable {
     Arguments arguments = Arguments.of(exchange);
     parsing.stop();
     Cursor cursor = ConsistencyParser.takeCursor(arguments);
-    ReadConsistency terms = ConsistencyParser.take(arguments, cursor, /* newest= */ false);
+    var consistency = new ConsistencyParser(arguments);
+    consistency.follow(cursor, /* inNewest= */ false);
+    ExportToken since = consistency.takeSince(arguments);
+    ReadConsistency terms = consistency.agreed();
     var extras =
         new ParsedExport.Extras(
             arguments.takeFlag("versions"),
             arguments.takeFlag("deleted"),
-            arguments.takeText("misfits"));
+            arguments.takeText("misfits"),
+            since);
     PinnedRead.start(
         service,
         exchange,
@@ -67,7 +71,8 @@ public final class ExportHandler implements AutoCloseable {
         read -> {
           Supplier<ExportStream> parser =
               () -> parse(exchange, read, arguments.rest(), extras, cursor, parsing.bytes());
-          if (arguments.rest().has("q")
+          if (since != null
+              || arguments.rest().has("q")
               || ParsePolicy.mayBeSlow(List.of(arguments.rest()), read.index())) {
             parsers.execute(() -> read.run(_ -> admitOnLoop(read, parser.get())));
           } else {
@@ -99,6 +104,10 @@ public final class ExportHandler implements AutoCloseable {
     parsing.stop();
     byte[] place = cursor == null ? null : export.cursors().placeOf(cursor);
     ExportText lines = layout.get().export(export, place);
+    if (export.isOfChanges()) {
+      // So that a refusal is the status of the response, and not its last line.
+      lines.prepare(read);
+    }
     return new ExportStream(
         exchange, read, lines, pool, memory.open(), membersBytes + parsing.bytes());
   }

@@ -8,8 +8,10 @@ record ExportMarks(ParsedExport export, AnswerBuffer slice) {
 
   AnswerBuffer opening(long versionFloor) {
     boolean hasFloor = export.extras().deleted() && versionFloor > 0;
+    ExportToken token = export.token();
     return slice
-        .open(export.cursors().snapshot())
+        .append(
+            "{\"snapshot\":%d,\"token\":\"%s\"".formatted(token.snapshot().seq(), token.encode()))
         .append(hasFloor ? ",\"version_floor\":" + versionFloor + "}\n" : "}\n");
   }
 

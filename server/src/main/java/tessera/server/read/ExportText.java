@@ -4,6 +4,9 @@ package tessera.server.read;
 interface ExportText {
   int SLICE_BYTES = 64 << 10;
 
+  /** For an export of changes: throws unless they are all known. It may wait. */
+  default void prepare(PinnedRead read) {}
+
   /** The first line. */
   AnswerBuffer opening(long versionFloor);
 

@@ -42,12 +42,25 @@ final class GatheredLines implements ExportText {
     return merge == null ? 0 : merge.heldBytes();
   }
 
+  /** Each partition that has any of the export gives its first share, or refuses. */
   @Override
-  public AnswerBuffer nextSlice(PinnedRead read, Runnable coverMemory) {
+  public void prepare(PinnedRead read) {
+    ExportMerge<?> begun = mergeOf(read);
+    begun.take(read.askAndWait(Ask.Kind.EXPORT, begun.asks()));
+  }
+
+  private ExportMerge<?> mergeOf(PinnedRead read) {
     if (merge == null) {
-      var first = new ExportShare.Wanted(AskedExport.requestFor(export), decide(read), after);
+      byte[] decisions = export.isOfChanges() ? new byte[0] : decide(read);
+      var first = new ExportShare.Wanted(AskedExport.requestFor(export), decisions, after);
       merge = new ExportMerge<>(read.partitionCount(), first, export::placeOf);
     }
+    return merge;
+  }
+
+  @Override
+  public AnswerBuffer nextSlice(PinnedRead read, Runnable coverMemory) {
+    ExportMerge<?> merge = mergeOf(read);
     if (isSent) {
       slice.clear();
       isSent = false;

@@ -25,8 +25,10 @@ import tessera.index.segment.LiveSegment;
 import tessera.server.http.Problem;
 import tessera.server.http.Requester;
 import tessera.server.http.Response;
+import tessera.store.changes.ChangeHistory;
 import tessera.store.config.Config;
 import tessera.store.id.Token;
+import tessera.store.manifest.Manifest;
 import tessera.store.read.Snapshot;
 
 /**
@@ -165,6 +167,10 @@ final class PinnedRead {
 
   Config config() {
     return snapshot.config();
+  }
+
+  ChangeHistory changes() {
+    return snapshot.manifest().map(Manifest::changes).orElse(ChangeHistory.startingAt(token.seq()));
   }
 
   List<LiveSegment> versions() {

@@ -27,7 +27,10 @@ record SingleLayout(SearchScheduler scheduler, DiskReadPool disk, HeavyWorkLimit
 
   @Override
   public ExportText export(ParsedExport export, byte @Nullable [] place) {
-    return new ExportLines(export, export.placeOf(place), limiter, null);
+    ParsedExport.Place after = export.placeOf(place);
+    return export.isOfChanges()
+        ? new ChangeLines(export, after, limiter, null)
+        : new ExportLines(export, after, limiter, null);
   }
 
   @Override

@@ -41,6 +41,9 @@ public final class Clients {
       exporters.add(new Exporter(market));
     }
     new Shopper(market).start();
+    if (market.dice.chance(0.25)) {
+      new ChangeFollower(market).start();
+    }
   }
 
   /** For a cluster that is on this release's formats, and will stay on them. */

@@ -322,7 +322,7 @@ class BuilderTest extends PartitionScenario {
     start();
     var change =
         new ConfigChange.SetLimits(
-            null, null, null, null, ofSeconds(60), null, VersionFloor.Unit.MS);
+            null, null, null, null, ofSeconds(60), null, VersionFloor.Unit.MS, null);
     cluster.await(p.call(service -> service.reconfigure(change)));
     long version = p.loop().wallMillis();
     save("{'delete':{'id':'%s'},'version':%d}".formatted(A, version));

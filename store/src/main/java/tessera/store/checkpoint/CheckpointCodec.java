@@ -1,5 +1,8 @@
 package tessera.store.checkpoint;
 
+import static tessera.store.checkpoint.PartPlaces.readPlace;
+import static tessera.store.checkpoint.PartPlaces.writePlaced;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,19 +15,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.InputStreamDataInput;
 import org.apache.lucene.store.OutputStreamDataOutput;
 import org.jspecify.annotations.Nullable;
-import tessera.index.LengthPrefixed;
 import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
+import tessera.store.changes.ChangeHistory;
 import tessera.store.config.AncestorCluster;
 import tessera.store.config.Formats;
 import tessera.store.file.DataFile;
@@ -67,7 +69,8 @@ import tessera.store.segment.StoredSegment;
  *           keysLostAtMillis?                              has: 16; in log format 5
  *           (atMillis sharedBeforeMillis epoch)...?        has: 32; the same from log format 6
  *           (log offset leaderEpoch)...?                   has: 128
- *           (placed deletes patches)... placed... footer   segments of both kinds, then runs of keys
+ *           (placed deletes patches)... placed...          segments of both kinds, then runs of keys
+ *           (knownAfterSeq (placed lastSeq)...)? footer    has: 256; runs of changed ids
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
  * ancestor = clusterId:i64 lastSeq
@@ -91,6 +94,7 @@ public final class CheckpointCodec {
   private static final int HAS_KEY_LOSSES = 32;
   private static final int HAS_KEYS_OF_ROUNDS = 64;
   private static final int HAS_OFFSETS = 128;
+  private static final int HAS_CHANGES = 256;
   private static final int HAS_FOLLOWING = 1024;
   private static final long BLOCK_BYTES = 1 << 16;
 
@@ -141,7 +145,8 @@ public final class CheckpointCodec {
         List<KeyRun> keyRuns,
         @Nullable Prepared prepared,
         KeyLosses keyLosses,
-        SourceOffsets offsets) {
+        SourceOffsets offsets,
+        ChangeHistory changes) {
       return new Manifest(
           new LogState(
               head.id,
@@ -162,6 +167,7 @@ public final class CheckpointCodec {
               ofKind(PartId.Kind.SEGMENT, segments),
               ofKind(PartId.Kind.VERSIONS, segments),
               head.deletesKeptFromMillis,
+              changes,
               prepared));
     }
   }
@@ -189,6 +195,7 @@ public final class CheckpointCodec {
     CheckpointRounds rounds = CheckpointRounds.of(manifest.log());
     List<LogId> ownTerms = manifest.history().ownTerms();
     boolean hasRounds = !rounds.equals(CheckpointRounds.NONE);
+    boolean keepsChanges = manifest.config().keptChangesBytes() > 0;
     out.writeVInt(
         (manifest.group().isPresent() ? HAS_GROUP : 0)
             | (ancestors.isEmpty() ? 0 : HAS_ANCESTORS)
@@ -196,6 +203,7 @@ public final class CheckpointCodec {
             | (rounds.hasKeys() ? HAS_KEYS_OF_ROUNDS : 0)
             | (prepared == null ? 0 : HAS_PREPARED)
             | lossesKind
+            | (keepsChanges ? HAS_CHANGES : 0)
             | (ownTerms == null ? 0 : HAS_FOLLOWING)
             | (offsets.all().isEmpty() ? 0 : HAS_OFFSETS));
     if (manifest.group().isPresent()) {
@@ -231,6 +239,9 @@ public final class CheckpointCodec {
     out.writeVInt(manifest.keyRuns().size());
     for (KeyRun run : manifest.keyRuns()) {
       writePlaced(out, run, use);
+    }
+    if (keepsChanges) {
+      PartPlaces.writeChanges(out, manifest.changes(), use);
     }
     stream.write(
         footer(
@@ -315,7 +326,13 @@ public final class CheckpointCodec {
       DataInput in = new ByteBuffersDataInput(blocksOf(body));
       Outline outline = readOutline(in);
       Prepared prepared = outline.prepare == null ? null : new Prepared(outline.prepare, List.of());
-      return outline.with(List.of(), List.of(), prepared, KeyLosses.NONE, SourceOffsets.NONE);
+      return outline.with(
+          List.of(),
+          List.of(),
+          prepared,
+          KeyLosses.NONE,
+          SourceOffsets.NONE,
+          ChangeHistory.startingAt(outline.head.seq));
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }
@@ -400,7 +417,11 @@ public final class CheckpointCodec {
       readPlace(in, part, locator, lostParts)
           .ifPresent(place -> keyRuns.add(new KeyRun(part, place)));
     }
-    return outline.with(segments, keyRuns, prepared, keyLosses, offsets);
+    ChangeHistory changes =
+        (head.has & HAS_CHANGES) == 0
+            ? ChangeHistory.startingAt(head.seq)
+            : PartPlaces.readChanges(in, locator, lostParts);
+    return outline.with(segments, keyRuns, prepared, keyLosses, offsets, changes);
   }
 
   /** How they are written, as a bit of {@code has}. Before log format 5 they are not. */
@@ -487,33 +508,6 @@ public final class CheckpointCodec {
       terms.add(new EpochHistory.Term(LogId.read(in), in.readVLong(), SeqJump.read(in)));
     }
     return List.copyOf(terms);
-  }
-
-  private static void writePlaced(DataOutput out, StoredPart stored, Use use) throws IOException {
-    boolean inLog = use == Use.THIS_NODE && !stored.hasOwnFile();
-    stored.part().write(out);
-    out.writeString(inLog ? stored.extent().file().name() : "");
-    out.writeVLong(inLog ? stored.extent().offset() : 0);
-  }
-
-  /** Gives nothing for a part that is lost. */
-  private static Optional<Extent> readPlace(
-      DataInput in, Part part, Locator locator, LostParts lostParts) throws IOException {
-    String logFile = LengthPrefixed.text(in);
-    long offset = in.readVLong();
-    Supplier<Extent> place = () -> locate(part, logFile, offset, locator);
-    return lostParts.claims(part, place) ? Optional.empty() : Optional.of(place.get());
-  }
-
-  private static Extent locate(Part part, String logFile, long offset, Locator locator) {
-    if (logFile.isEmpty()) {
-      return locator.inOwnFile(part);
-    }
-    Extent extent = locator.inLog(part, logFile, offset);
-    if (!extent.isPresent()) {
-      throw new CorruptDataException(logFile, "it has been cut short");
-    }
-    return extent;
   }
 
   private static void writeDeletes(DataOutput out, LiveSegment live) throws IOException {

@@ -60,6 +60,11 @@ public record Config(
     return formats.log() == Formats.FIRST_LOG || skippedSecondRelease != null;
   }
 
+  /** It is 0 if no changes are kept, as while a node may be of the previous release. */
+  public long keptChangesBytes() {
+    return formats.hasLog(Formats.SIXTH_LOG) ? limits.keptChangesBytes() : 0;
+  }
+
   public Config withLimits(Limits next) {
     return new Config(
         schema, schemaSince, nextSchema, synonyms, next, formats, skippedSecondRelease, pendingLag);

@@ -4,7 +4,9 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 
 /**
@@ -19,6 +21,11 @@ public sealed interface ConfigChange {
    * @param nextSeq the seq that the change takes if it alters answers
    */
   Config applyTo(Config config, long nextSeq);
+
+  /** Why a node must not pass it on yet: the previous release's primary could not read it. */
+  default Optional<Refusal> objectionIn(Formats formats) {
+    return Optional.empty();
+  }
 
   /** Moves on to formats that every node reads. No format ever goes back. */
   record RaiseFormats(Formats formats) implements ConfigChange {
@@ -116,7 +123,8 @@ public sealed interface ConfigChange {
       @Nullable Long maxPinnedBytes,
       @Nullable Duration keepDeletes,
       @Nullable Long versionFloor,
-      VersionFloor.@Nullable Unit versionUnit)
+      VersionFloor.@Nullable Unit versionUnit,
+      @Nullable Long keepChangesBytes)
       implements ConfigChange {
     public SetLimits(
         @Nullable Duration maxLag,
@@ -124,11 +132,15 @@ public sealed interface ConfigChange {
         @Nullable Duration maxPinAge,
         @Nullable Long maxPinnedBytes,
         @Nullable Duration keepDeletes) {
-      this(maxLag, pinLease, maxPinAge, maxPinnedBytes, keepDeletes, null, null);
+      this(maxLag, pinLease, maxPinAge, maxPinnedBytes, keepDeletes, null, null, null);
     }
 
     public static SetLimits ofFloor(@Nullable Long value, VersionFloor.@Nullable Unit unit) {
-      return new SetLimits(null, null, null, null, null, value, unit);
+      return new SetLimits(null, null, null, null, null, value, unit, null);
+    }
+
+    public static SetLimits ofKeptChanges(long bytes) {
+      return new SetLimits(null, null, null, null, null, null, null, bytes);
     }
 
     @Override
@@ -143,7 +155,15 @@ public sealed interface ConfigChange {
               Objects.requireNonNullElse(maxPinnedBytes, old.maxPinnedBytes()),
               old.nodesPerDisk(),
               Objects.requireNonNullElse(keepDeletes, old.keepDeletes()),
-              floorAfter(old.floor(), nextSeq)));
+              floorAfter(old.floor(), nextSeq),
+              keepChangesBytes == null ? old.keepChangesBytes() : keepChangesBytes));
+    }
+
+    @Override
+    public Optional<Refusal> objectionIn(Formats formats) {
+      return keepChangesBytes == null || formats.hasLog(Formats.SIXTH_LOG)
+          ? Optional.empty()
+          : Optional.of(Formats.needsThisRelease("keep_changes_bytes"));
     }
 
     private VersionFloor floorAfter(VersionFloor old, long nextSeq) {

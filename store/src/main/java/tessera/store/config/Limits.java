@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param keepDeletes how far the floor stays behind the clock, if versions are times. Under 0.3.0,
  *     for how much served time a deleted listing keeps its versions.
  * @param versionFloor null while it is the initial one, as 0.3.0 has it
+ * @param keepChangesBytes how much each partition keeps of the ids of changed listings, for exports
+ *     with {@code since}. Null until it is set.
  */
 public record Limits(
     Duration maxLag,
@@ -20,7 +22,8 @@ public record Limits(
     long maxPinnedBytes,
     int nodesPerDisk,
     Duration keepDeletes,
-    @Nullable VersionFloor versionFloor) {
+    @Nullable VersionFloor versionFloor,
+    @Nullable Long keepChangesBytes) {
   public static final Limits DEFAULT =
       new Limits(Duration.ofSeconds(5), Duration.ofSeconds(15), Duration.ofMinutes(5), 0, 1);
 
@@ -34,6 +37,10 @@ public record Limits(
    */
   public static final long MIN_PINNED_BYTES = 1 << 20;
 
+  public static final long MIN_KEPT_CHANGES_BYTES = 1 << 20;
+  public static final long USUAL_KEPT_CHANGES_BYTES = 512 << 20;
+  public static final long MAX_KEPT_CHANGES_BYTES = 16L << 30;
+
   public Limits {
     versionFloor = VersionFloor.INITIAL.equals(versionFloor) ? null : versionFloor;
   }
@@ -46,7 +53,7 @@ public record Limits(
       long maxPinnedBytes,
       int nodesPerDisk,
       Duration keepDeletes) {
-    this(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes, null);
+    this(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes, null, null);
   }
 
   /** The same, which would follow the clock at a day. */
@@ -61,12 +68,26 @@ public record Limits(
 
   public Limits withMaxLag(Duration next) {
     return new Limits(
-        next, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes, versionFloor);
+        next,
+        pinLease,
+        maxPinAge,
+        maxPinnedBytes,
+        nodesPerDisk,
+        keepDeletes,
+        versionFloor,
+        keepChangesBytes);
   }
 
   public Limits withNodesPerDisk(int nodes) {
     return new Limits(
-        maxLag, pinLease, maxPinAge, maxPinnedBytes, nodes, keepDeletes, versionFloor);
+        maxLag,
+        pinLease,
+        maxPinAge,
+        maxPinnedBytes,
+        nodes,
+        keepDeletes,
+        versionFloor,
+        keepChangesBytes);
   }
 
   public VersionFloor floor() {
@@ -74,6 +95,31 @@ public record Limits(
   }
 
   public Limits withFloor(VersionFloor next) {
-    return new Limits(maxLag, pinLease, maxPinAge, maxPinnedBytes, nodesPerDisk, keepDeletes, next);
+    return new Limits(
+        maxLag,
+        pinLease,
+        maxPinAge,
+        maxPinnedBytes,
+        nodesPerDisk,
+        keepDeletes,
+        next,
+        keepChangesBytes);
+  }
+
+  /** It is 0 if none are kept. */
+  public long keptChangesBytes() {
+    return Objects.requireNonNullElse(keepChangesBytes, USUAL_KEPT_CHANGES_BYTES);
+  }
+
+  public Limits keepingChanges(long bytes) {
+    return new Limits(
+        maxLag,
+        pinLease,
+        maxPinAge,
+        maxPinnedBytes,
+        nodesPerDisk,
+        keepDeletes,
+        versionFloor,
+        bytes);
   }
 }

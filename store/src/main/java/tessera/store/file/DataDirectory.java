@@ -27,7 +27,7 @@ import tessera.store.memory.MemoryUse;
 public final class DataDirectory {
   private static final Pattern OURS =
       Pattern.compile(
-          "(log|checkpoint|segment|versions|keys|changes|prepared|image|scratch)(-[0-9a-f]+)+");
+          "(log|checkpoint|segment|versions|keys|changes|prepared|ids|image|scratch)(-[0-9a-f]+)+");
 
   /** Begins the name of a spared file whose own name a new one has taken. */
   private static final String DISPLACED = "displaced-";

@@ -15,6 +15,9 @@ public record Token(long clusterId, Epoch epoch, long seq) {
   /** What {@link #writeTo} takes. */
   public static final int FIELD_BYTES = 3 * Long.BYTES;
 
+  /** The length of its text. */
+  public static final int CHARS = 39;
+
   private static final byte VERSION = 1;
   private static final int CHECKED_BYTES = 1 + FIELD_BYTES;
   private static final int BYTES = CHECKED_BYTES + Integer.BYTES;

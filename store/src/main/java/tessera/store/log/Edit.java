@@ -70,8 +70,8 @@ public sealed interface Edit {
    *
    * @param servedMillis for how long primaries have served, by which keys age
    * @param segments the listings that it leaves live, split so that they were built in parallel;
-   *     and the versions that it sets. One may have been built and copied ahead, and the commit may
-   *     then delete and patch its listings too.
+   *     the versions that it sets; and the runs of the ids that it changes. One may have been built
+   *     and copied ahead, and the commit may then delete and patch its listings too.
    */
   record Commit(
       long firstSeq,
@@ -99,6 +99,9 @@ public sealed interface Edit {
 
     @Override
     public int logFormat() {
+      if (segments.stream().anyMatch(part -> part.id().kind() == PartId.Kind.IDS)) {
+        return Formats.SIXTH_LOG;
+      }
       return patchings.stream().anyMatch(each -> each.patches.hasOverlays())
               || !segments.stream().allMatch(Part::inline)
           ? Formats.SECOND_LOG
@@ -113,9 +116,9 @@ public sealed interface Edit {
   record Patching(PartId segment, PatchSet patches) {}
 
   /**
-   * Replaces segments, or runs of keys, by one.
+   * Replaces segments, or runs of keys or of ids, by one.
    *
-   * @param output absent if no listing was left
+   * @param output absent if no listing was left, or the runs are given up
    * @param rounds files with what changed in the output after it was written, in order
    * @param deleted the output's positions that were deleted after those, ascending
    * @param patches those of the output that came after those
@@ -138,6 +141,9 @@ public sealed interface Edit {
 
     @Override
     public int logFormat() {
+      if (kind() == PartId.Kind.IDS) {
+        return Formats.SIXTH_LOG;
+      }
       if (!rounds.isEmpty() || (output.isEmpty() && kind() == PartId.Kind.KEYS)) {
         return Formats.THIRD_LOG;
       }

@@ -2,6 +2,7 @@ package tessera.store.manifest;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.store.changes.ChangeHistory;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -11,14 +12,17 @@ import tessera.store.segment.StoredSegment;
  * @param versions segments of rows, largest first, which only a writer reads
  * @param deletesKeptFromMillis the served time before which 0.3.0 forgot deletes. It moves only
  *     with the seq, and only in that release's log format, 3.
+ * @param changes which listings have changed lately
  * @param prepared in a partition, what the next round may apply. No reader sees it.
  */
 public record IndexState(
     List<StoredSegment> segments,
     List<StoredSegment> versions,
     long deletesKeptFromMillis,
+    ChangeHistory changes,
     @Nullable Prepared prepared) {
-  static final IndexState EMPTY = new IndexState(List.of(), List.of(), 0, null);
+  static final IndexState EMPTY =
+      new IndexState(List.of(), List.of(), 0, ChangeHistory.startingAt(0), null);
 
   public IndexState {
     segments = List.copyOf(segments);
@@ -26,6 +30,12 @@ public record IndexState(
   }
 
   IndexState withoutPrepared() {
-    return new IndexState(segments, versions, deletesKeptFromMillis, null);
+    return new IndexState(segments, versions, deletesKeptFromMillis, changes, null);
+  }
+
+  /** No history of changes outlasts a loss of listings. */
+  public IndexState withoutChangesThrough(long seq) {
+    return new IndexState(
+        segments, versions, deletesKeptFromMillis, ChangeHistory.startingAt(seq), prepared);
   }
 }

@@ -155,7 +155,11 @@ public final class LogTail {
     return part.part().inline() && !manifestLog.log().isWritingTo(part.extent().file());
   }
 
-  /** Two clusters count their epochs apart, so each has numbers of its own in each timeline. */
+  /** Whether a commit is to say which ids it changes. A short disk needs the room more. */
+  public boolean notesChangedIds() {
+    return staged().config().keptChangesBytes() > 0 && !wantsRoom();
+  }
+
   public PartId newPartId(PartId.Kind kind) {
     Lineage lineage = staged().lineage();
     long range = 2 * lineage.timeline() + (lineage.follows() ? 1 : 0);
@@ -243,7 +247,11 @@ public final class LogTail {
   }
 
   private void countFlushed(Edit.Commit commit) {
-    flushedBytes += commit.segments().stream().mapToLong(Part::lengthBytes).sum();
+    flushedBytes +=
+        commit.segments().stream()
+            .filter(part -> part.id().kind().isSegment())
+            .mapToLong(Part::lengthBytes)
+            .sum();
     changedListings +=
         commit.removals().stream()
             .filter(removal -> removal.segment().kind() == PartId.Kind.SEGMENT)

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.index.text.Synonyms;
+import tessera.store.changes.ChangeHistory;
 import tessera.store.config.Config;
 import tessera.store.file.DataFile;
 import tessera.store.id.Epoch;
@@ -182,6 +183,10 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
     return index.deletesKeptFromMillis();
   }
 
+  public ChangeHistory changes() {
+    return index.changes();
+  }
+
   public @Nullable Prepared prepared() {
     return index.prepared();
   }
@@ -306,6 +311,7 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
     List<StoredPart> parts = new ArrayList<>(versions());
     parts.addAll(segments());
     parts.addAll(keyRuns());
+    parts.addAll(changes().runs());
     Prepared prepared = prepared();
     if (prepared != null) {
       parts.addAll(prepared.parts());

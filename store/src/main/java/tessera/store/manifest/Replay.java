@@ -5,12 +5,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.SegmentCache;
+import tessera.store.changes.ChangeHistory;
+import tessera.store.changes.IdRun;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.file.Extent;
@@ -89,6 +92,7 @@ public final class Replay {
   private KeyLosses keyLosses;
   private SourceOffsets offsets;
   private FollowState following;
+  private ChangeHistory changes;
   private @Nullable Prepared prepared;
 
   private Replay(
@@ -113,6 +117,7 @@ public final class Replay {
     keyLosses = before.log().keyLosses();
     offsets = before.log().offsets();
     following = before.log().following();
+    changes = before.changes();
     prepared = before.prepared();
   }
 
@@ -193,13 +198,16 @@ public final class Replay {
             offsets,
             following),
         settings,
-        new IndexState(segments, versions, deletesKeptFromMillis, prepared));
+        new IndexState(segments, versions, deletesKeptFromMillis, changes, prepared));
   }
 
   private void commit(Edit.Commit commit) {
     require(commit.firstSeq() == seq + 1, "leaves a gap in the seqs");
     requireNonePrepared();
     applyChanges(commit);
+    if (commit.lastSeq() > seq) {
+      noteChanges(commit.segments(), commit.lastSeq());
+    }
     Config config = Objects.requireNonNull(settings).config();
     if (commit.lastSeq() > seq && config.formats().log() == Formats.THIRD_LOG) {
       long keptFrom = commit.servedMillis() - config.limits().keepDeletes().toMillis();
@@ -234,6 +242,7 @@ public final class Replay {
           prepared != null && prepared.attempt().equals(publish.round().attempt()),
           "applies an attempt that was not prepared");
       applyPrepared();
+      noteChanges(Objects.requireNonNull(prepared).edit().segments(), publish.round().lastSeq());
       prepared = null;
     } else {
       dropPrepared();
@@ -278,6 +287,7 @@ public final class Replay {
     untrimmed = List.of();
     history = history.alignedTo(state);
     advanceTo(state.seq(), state.servedMillis());
+    keep(changes.forgetting(seq));
     noteLostKeys();
   }
 
@@ -351,9 +361,27 @@ public final class Replay {
     keys.filter(part -> !isLost(part)).ifPresent(part -> keyRuns.add(openKeys(part)));
   }
 
+  private void noteChanges(List<Part> ofCommit, long lastSeq) {
+    List<Part> own = ofCommit.stream().filter(it -> it.id().kind() == PartId.Kind.IDS).toList();
+    List<IdRun> runs =
+        own.stream().anyMatch(this::isLost)
+            ? List.of()
+            : own.stream().map(part -> new IdRun(part, locate(part), lastSeq)).toList();
+    keep(changes.afterCommit(runs, lastSeq).within(keptChangesBytes()));
+  }
+
+  private void keep(ChangeHistory next) {
+    retire(new ArrayList<>(changes.runs()), Predicate.not(Set.copyOf(next.runs())::contains));
+    changes = next;
+  }
+
+  private long keptChangesBytes() {
+    return settings == null ? 0 : settings.config().keptChangesBytes();
+  }
+
   private void applyChanges(Edit.Commit commit) {
     for (Part part : commit.segments()) {
-      if (!isLost(part)) {
+      if (part.id().kind().isSegment() && !isLost(part)) {
         segmentsOf(part.id().kind()).add(openSegment(part, parts.loadedJournals(part)));
       }
     }
@@ -376,7 +404,9 @@ public final class Replay {
   private void merge(Edit.Merge merge) {
     requireNonePrepared();
     Predicate<StoredPart> isInput = part -> merge.inputs().contains(part.id());
-    if (merge.inputs().stream().anyMatch(parts.lostParts()::has)
+    if (merge.kind() == PartId.Kind.IDS) {
+      mergeIds(merge, changes.runs().stream().filter(isInput).toList());
+    } else if (merge.inputs().stream().anyMatch(parts.lostParts()::has)
         || merge.parts().stream().anyMatch(this::isLost)) {
       mergeWithLosses(merge, isInput);
     } else if (merge.kind().isSegment()) {
@@ -392,6 +422,17 @@ public final class Replay {
     }
     turnoverBytes += record.bytes().length;
     turnoverBytes += merge.rounds().stream().mapToLong(Part::lengthBytes).sum();
+  }
+
+  /** After a loss no history is left, so its runs may be unknown. */
+  private void mergeIds(Edit.Merge merge, List<IdRun> inputs) {
+    if (inputs.size() < merge.inputs().size() || merge.parts().stream().anyMatch(this::isLost)) {
+      keep(changes.forgetting(seq));
+    } else {
+      long lastSeq = IdRun.lastSeqOf(inputs);
+      keep(
+          changes.afterMerge(inputs, merge.output().map(it -> new IdRun(it, locate(it), lastSeq))));
+    }
   }
 
   /** An output has all that a lost input had. One without its later changes is of no use. */
@@ -443,7 +484,10 @@ public final class Replay {
       // So far each node has had a bound of its own, and from here on images hold it.
       keyLosses = KeyLosses.at(history.keysLostByMillis(servedMillis));
     }
+    // A checkpoint leaves this seq out while no changes are kept, so nodes may differ in it.
+    keep(keptChangesBytes() == 0 ? changes.forgetting(seq) : changes);
     settings = next;
+    keep(changes.within(keptChangesBytes()));
   }
 
   private void lead(Edit.Lead lead) {

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import tessera.store.blob.MergeDelta;
 import tessera.store.blob.SealedFile;
+import tessera.store.changes.IdRun;
+import tessera.store.changes.IdRunWriter;
 import tessera.store.file.DataFile;
 import tessera.store.keys.KeyRun;
 import tessera.store.keys.KeyRunWriter;
@@ -15,8 +17,8 @@ import tessera.store.part.MergeChanges;
 import tessera.store.part.StoredPart;
 import tessera.store.segment.CatchUpRound;
 
-/** The work of one merge, of segments or of keys. */
-sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys {
+/** The work of one merge, of segments, of keys or of ids. */
+sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys, MergeJob.OfIds {
   List<? extends StoredPart> inputs();
 
   /**
@@ -74,6 +76,13 @@ sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys {
     @Override
     public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
       KeyRunWriter.merge(inputs, out, scratch);
+    }
+  }
+
+  record OfIds(List<IdRun> inputs) implements MergeJob {
+    @Override
+    public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
+      IdRunWriter.merge(inputs, out);
     }
   }
 }

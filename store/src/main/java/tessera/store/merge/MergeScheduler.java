@@ -18,6 +18,7 @@ import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
 import tessera.index.write.RowSegments;
 import tessera.store.blob.BlobStore;
+import tessera.store.changes.IdRun;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.keys.KeyRun;
@@ -37,7 +38,8 @@ import tessera.store.space.DiskSpace.Reservation;
 public final class MergeScheduler {
   private static final long MAX_SEGMENT_INPUT_BYTES = 6L << 30;
   private static final long MAX_KEYS_INPUT_BYTES = 1L << 30;
-  private static final long KEYS_FLOOR_BYTES = 1 << 10;
+  private static final long RUN_FLOOR_BYTES = 1 << 10;
+  private static final int MAX_LOG_FILES_OF_RUNS = 2;
 
   /**
    * One merge may always retire this fraction of its family, whatever the limit on pinned bytes.
@@ -69,6 +71,7 @@ public final class MergeScheduler {
   private final MergeBackpressure backpressure;
   private final MergeSpacing spacing = new MergeSpacing();
   private final DeletedBytes weights;
+  private final ChangeRetention retention;
   private Set<PartId> held = Set.of();
   private long resumeNanos;
   private volatile boolean closed;
@@ -84,6 +87,7 @@ public final class MergeScheduler {
     this.flushLoad = new FlushLoad(partitions);
     this.backpressure = new MergeBackpressure(context.tuning().mergeWidth());
     this.weights = new DeletedBytes(context);
+    this.retention = new ChangeRetention(tail, context.space());
     this.resumeNanos = context.jobs().nanos();
   }
 
@@ -110,18 +114,23 @@ public final class MergeScheduler {
                 .forStream(
                     flushLoad.own(context.jobs().nanos()), context.tuning().lightMergeWidth());
     MergePolicy ofKeys =
-        policy(KEYS_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
+        policy(RUN_FLOOR_BYTES, allowedBytes, MAX_KEYS_INPUT_BYTES, committed.keyRuns());
     long youngMillis =
         Math.max(
             tail.staged().servedMillis() - MAX_MERGED_KEY_AGE.toMillis(),
             tail.staged().log().keyLosses().sharedBeforeMillis());
     List<KeyRun> youngKeys =
         committed.keyRuns().stream().filter(run -> run.oldestMillis() >= youngMillis).toList();
+    List<IdRun> idRuns = committed.changes().runs();
+    // No search meets them, so they are merged as seldom as in a bulk load.
+    MergePolicy ofIds =
+        policy(RUN_FLOOR_BYTES, allowedBytes, retention.mostRunBytes(), idRuns).forBulkLoad();
     backpressure.judge(
         List.of(
             new MergeBackpressure.Family(ofSegments, plan(ofListings, committed.segments(), idle)),
             new MergeBackpressure.Family(ofSegments, plan(inForce, committed.versions(), idle)),
-            new MergeBackpressure.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
+            new MergeBackpressure.Family(ofKeys, plan(ofKeys, youngKeys, idle)),
+            new MergeBackpressure.Family(ofIds, planIds(ofIds, idRuns, idle))),
         bulk);
     planEditions(inForce, committed);
     if (tail.wantsRoom() && context.jobs().nanos() - resumeNanos >= 0) {
@@ -206,6 +215,7 @@ public final class MergeScheduler {
    */
   public void logReady(Set<PartId> held) {
     this.held = held;
+    retention.dropExcess();
     for (Merge merge : List.copyOf(merges)) {
       if (merge.stage() != Stage.READY || !tail.isSound() || isHeld(merge) || isTooSoon(merge)) {
         continue;
@@ -377,6 +387,27 @@ public final class MergeScheduler {
   }
 
   /**
+   * As {@link #plan}. Small runs wait long for a merge, and must not keep many log files meanwhile.
+   */
+  private List<Candidate> planIds(MergePolicy policy, List<IdRun> runs, boolean idle) {
+    if (runs.isEmpty() || tail.wantsRoom()) {
+      return List.of();
+    }
+    List<Candidate> candidates = plan(policy, runs, idle);
+    Set<PartId> free = freeIds();
+    long logFiles =
+        runs.stream()
+            .filter(run -> tail.isStranded(run) && free.contains(run.id()))
+            .map(run -> run.extent().file())
+            .distinct()
+            .count();
+    if (logFiles > MAX_LOG_FILES_OF_RUNS && context.jobs().nanos() - resumeNanos >= 0) {
+      freeRoom(policy, runs);
+    }
+    return candidates;
+  }
+
+  /**
    * Rewrites, largest first, the segments that lack an edition for the next schema; or if there is
    * no next schema, those that have an edition to spare. Any other merge does the same for its
    * inputs.
@@ -446,8 +477,8 @@ public final class MergeScheduler {
   }
 
   /**
-   * Left in the log, a part holds a whole file. Keys would do so for minutes, and a short disk can
-   * never afford it.
+   * Left in the log, a part holds a whole file. Keys and ids would do so for minutes, and a short
+   * disk can never afford it.
    */
   private boolean needsFile(PartId.Kind kind, List<? extends StoredPart> inputs) {
     long sizeBytes = inputs.stream().mapToLong(input -> input.part().lengthBytes()).sum();
@@ -456,12 +487,15 @@ public final class MergeScheduler {
     return sizeBytes > context.tuning().inlineMergeBytes()
         || patchBytes > context.tuning().lateChangesBytes()
         || tail.wantsRoom()
-        || (kind == PartId.Kind.KEYS && files > 2);
+        || (!kind.isSegment() && files > MAX_LOG_FILES_OF_RUNS);
   }
 
   private MergeJob jobOf(PartId.Kind kind, List<PartId> ids, Reservation room) {
     Manifest committed = tail.committed();
     Predicate<StoredPart> isInput = part -> ids.contains(part.id());
+    if (kind == PartId.Kind.IDS) {
+      return new MergeJob.OfIds(committed.changes().runs().stream().filter(isInput).toList());
+    }
     if (kind == PartId.Kind.VERSIONS) {
       return new SegmentMergeJob(
           committed.versions().stream().filter(isInput).toList(),

@@ -12,7 +12,8 @@ import tessera.store.id.Epoch;
 /** Names a part for good: only one primary makes parts in an epoch, and it counts them. */
 public record PartId(Kind kind, Epoch epoch, long number) {
   private static final Pattern NAME =
-      Pattern.compile("(segment|versions|keys|changes|prepared|image)-([0-9]{1,18})-([0-9]{1,18})");
+      Pattern.compile(
+          "(segment|versions|keys|changes|prepared|ids|image)-([0-9]{1,18})-([0-9]{1,18})");
 
   /** What a part holds. */
   public enum Kind {
@@ -27,6 +28,8 @@ public record PartId(Kind kind, Epoch epoch, long number) {
     CHANGES,
     /** The encoded commit that a {@code PREPARE} holds back. */
     PREPARED,
+    /** A run of the ids of changed listings. */
+    IDS,
     /** A checkpoint for another node. Its epoch and number are those of its last record. */
     IMAGE;
 
@@ -56,6 +59,7 @@ public record PartId(Kind kind, Epoch epoch, long number) {
           case 2 -> Kind.VERSIONS;
           case 3 -> Kind.CHANGES;
           case 4 -> Kind.PREPARED;
+          case 5 -> Kind.IDS;
           default -> throw new IOException("unknown kind of part");
         };
     return new PartId(kind, new Epoch(in.readVLong()), in.readVLong());
@@ -69,6 +73,7 @@ public record PartId(Kind kind, Epoch epoch, long number) {
           case VERSIONS -> (byte) 2;
           case CHANGES -> (byte) 3;
           case PREPARED -> (byte) 4;
+          case IDS -> (byte) 5;
           case IMAGE -> throw new IllegalStateException("no record names an image");
         });
     out.writeVLong(epoch.value());

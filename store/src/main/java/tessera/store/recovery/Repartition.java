@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.MathUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
+import tessera.store.changes.ChangeHistory;
 import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.checkpoint.GroupImages;
 import tessera.store.checkpoint.Image;
@@ -134,7 +135,13 @@ public final class Repartition {
         logState(
             first, aligned == null ? first.seq() : aligned.lastSeq(), keysOf(first, directory)),
         first.settings(),
-        new IndexState(segments, versions, first.deletesKeptFromMillis(), /* prepared= */ null));
+        new IndexState(
+            segments,
+            versions,
+            first.deletesKeptFromMillis(),
+            // Another partition's ids would look like deletes.
+            ChangeHistory.startingAt(first.seq()),
+            /* prepared= */ null));
   }
 
   private Source outlineOf(int partition, Image image) {
@@ -160,7 +167,7 @@ public final class Repartition {
             // An open round is dropped, but its image cannot be read without its parts.
             case IMAGE, PREPARED -> true;
             case KEYS -> group.ordersWrites() && partition == GroupId.NO_PARTITION;
-            case SEGMENT, VERSIONS -> group.holdsListings();
+            case SEGMENT, VERSIONS, IDS -> group.holdsListings();
             case CHANGES -> false;
           };
       if (isTaken) {

@@ -67,7 +67,7 @@ public final class Salvage implements Replay.Parts {
             left.log().offsets(),
             FollowState.NONE),
         left.settings(),
-        left.index());
+        left.index().withoutChangesThrough(Math.max(left.seq(), term.openingSeq())));
   }
 
   @Override

@@ -54,6 +54,11 @@ public final class ListingFilter {
         Query.of(filter, schema), EmptyFilters.of(given, schema) == EmptyFilters.SELECTS_ALL);
   }
 
+  /** The conditions of a query that has no words. */
+  public static ListingFilter of(Query query) {
+    return new ListingFilter(query, query.filter().isEmpty() && query.exclude().isEmpty());
+  }
+
   /** Whether it is empty, or an empty part of it makes all its conditions void. */
   public boolean asksNothing() {
     return asksNothing;

@@ -150,7 +150,7 @@ public final class BulkFlush {
   }
 
   /** Puts together what those made. For a job. */
-  Result result(List<Made> made, PartId keysId) throws IOException {
+  Result result(List<Made> made, PartId keysId, @Nullable BulkIds ids) throws IOException {
     List<Part> segments = new ArrayList<>();
     List<byte[]> payload = new ArrayList<>();
     List<Edit.Removal> removals = new ArrayList<>();
@@ -166,6 +166,11 @@ public final class BulkFlush {
       removals.add(prebuilt.removal(made.stream().map(Made::prebuiltDocs)));
     }
     Verdict.Accepted verdict = verdict(made);
+    if (ids != null) {
+      Map<Part, byte[]> runs = ids.finish(verdict);
+      segments.addAll(runs.keySet());
+      payload.addAll(runs.values());
+    }
     Receipt receipt = Receipts.of(batch, base.seq() + 1, List.of(verdict));
     Optional<Part> keys = Optional.empty();
     if (batch.key != null) {

@@ -355,20 +355,25 @@ public final class BulkFlusher implements BulkWorker {
       Collection<PinnedState> others = drafts.statesBeside(task);
       if (others.isEmpty() || targets.wholeSize() > context.tuning().bulkOverlayListings()) {
         others.forEach(PinnedState::loseTrack);
-        steps(jobs, this::assemble);
+        make(targets, jobs);
       } else {
         step(
             targets::ids,
             ids -> {
               others.forEach(state -> state.note(ids));
-              steps(jobs, this::assemble);
+              make(targets, jobs);
             });
       }
     }
 
-    private void assemble(List<BulkFlush.Made> made) {
+    private void make(Targets targets, List<Callable<BulkFlush.Made>> jobs) {
+      BulkIds ids = tail.notesChangedIds() ? new BulkIds(targets, tail::newPartId) : null;
+      steps(ids == null ? jobs : ids.noting(jobs), made -> assemble(made, ids));
+    }
+
+    private void assemble(List<BulkFlush.Made> made, @Nullable BulkIds ids) {
       PartId keysId = tail.newPartId(PartId.Kind.KEYS);
-      step(() -> flush.result(made, keysId), this::log);
+      step(() -> flush.result(made, keysId, ids), this::log);
     }
 
     private void log(BulkFlush.Result result) {

@@ -30,7 +30,9 @@ public final class DryRun {
       if (!flush.resolve(FlushRun.callAll(flush.lookUps())).hasCommit()) {
         return Optional.empty();
       }
-      var builds = flush.builds(kind -> new PartId(kind, Epoch.NONE, 0), base.servedMillis());
+      var builds =
+          flush.builds(
+              kind -> new PartId(kind, Epoch.NONE, 0), base.servedMillis(), /* notesIds= */ false);
       return Optional.of(flush.commit(FlushRun.callAll(builds), base.servedMillis()));
     }
   }

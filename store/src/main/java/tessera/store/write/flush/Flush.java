@@ -201,7 +201,8 @@ public final class Flush {
   }
 
   /** The jobs that make its commit, which may overlap. */
-  List<Callable<Made>> builds(Function<PartId.Kind, PartId> newId, long servedMillis) {
+  List<Callable<Made>> builds(
+      Function<PartId.Kind, PartId> newId, long servedMillis, boolean notesIds) {
     List<Callable<Made>> builds = new ArrayList<>();
     for (List<ListingChange> share : shares(live, segmentCount())) {
       PartId id = newId.apply(PartId.Kind.SEGMENT);
@@ -210,6 +211,10 @@ public final class Flush {
     if (versioning.hasRows()) {
       PartId id = newId.apply(PartId.Kind.VERSIONS);
       builds.add(() -> new Built(id, versioning.build()));
+    }
+    if (notesIds) {
+      PartId id = newId.apply(PartId.Kind.IDS);
+      builds.add(() -> new Built(id, listings.buildIdRun()));
     }
     if (!receipts.isEmpty()) {
       PartId id = newId.apply(PartId.Kind.KEYS);

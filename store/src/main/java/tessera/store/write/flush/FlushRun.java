@@ -71,7 +71,7 @@ public final class FlushRun {
   /** Goes on with the commit, and the bytes of its parts. */
   public void build(long servedMillis, BiConsumer<Edit.Commit, List<byte[]>> next) {
     steps(
-        flush.builds(tail::newPartId, servedMillis),
+        flush.builds(tail::newPartId, servedMillis, tail.notesChangedIds()),
         made -> next.accept(flush.commit(made, servedMillis), Flush.payload(made)));
   }
 

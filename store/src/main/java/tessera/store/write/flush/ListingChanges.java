@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefArray;
+import org.apache.lucene.util.Counter;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.schema.Schema;
@@ -15,6 +18,7 @@ import tessera.index.segment.SegmentAccess;
 import tessera.index.updates.PatchSet;
 import tessera.index.write.Document;
 import tessera.index.write.SegmentBuilder;
+import tessera.store.changes.IdRunWriter;
 import tessera.store.log.Edit;
 import tessera.store.manifest.Manifest;
 import tessera.store.segment.SchemaEditions;
@@ -114,6 +118,18 @@ public final class ListingChanges {
     OverlayCollector patchings = new OverlayCollector(base.segments());
     changes().forEach(patchings::add);
     return patchings.edits();
+  }
+
+  /** The run of the ids that it changes. A put of what is there already changes none. */
+  byte[] buildIdRun() throws IOException {
+    var ids = new BytesRefArray(Counter.newCounter());
+    for (int line = 0; line < forecasts.length; line++) {
+      ListingChange change = forecasts[line].slot().accepted;
+      if (change.removesOriginal() || change.listing() != null || !change.overlay().isEmpty()) {
+        ids.append(new BytesRef(lines.get(line).id().bytes()));
+      }
+    }
+    return IdRunWriter.build(ids);
   }
 
   /** The part that holds a share of {@link #toIndex}. Calls may overlap. */

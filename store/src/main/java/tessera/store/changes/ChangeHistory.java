@@ -1,0 +1,65 @@
+package tessera.store.changes;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The changes that one state remembers.
+ *
+ * @param runs by their last seqs, oldest first
+ * @param knownAfterSeq they have the id of every listing that a later seq has changed
+ */
+public record ChangeHistory(List<IdRun> runs, long knownAfterSeq) {
+  public ChangeHistory {
+    runs =
+        runs.isEmpty()
+            ? List.of()
+            : runs.stream().sorted(Comparator.comparingLong(IdRun::lastSeq)).toList();
+  }
+
+  /** That of a state which remembers none up to its own seq. */
+  public static ChangeHistory startingAt(long seq) {
+    return new ChangeHistory(List.of(), seq);
+  }
+
+  /** A commit that does not say what it has changed ends the history, whatever its reason was. */
+  public ChangeHistory afterCommit(List<IdRun> own, long lastSeq) {
+    return own.isEmpty() ? forgetting(lastSeq) : with(own.stream());
+  }
+
+  /** A merge with no output gives its inputs up. */
+  public ChangeHistory afterMerge(List<IdRun> inputs, Optional<IdRun> output) {
+    var others = new ArrayList<>(runs);
+    others.removeAll(inputs);
+    return output.isEmpty()
+        ? forgetting(IdRun.lastSeqOf(inputs))
+        : new ChangeHistory(others, knownAfterSeq).with(output.stream());
+  }
+
+  public ChangeHistory within(long keptBytes) {
+    List<IdRun> spare = beyond(keptBytes);
+    return spare.isEmpty() ? this : forgetting(IdRun.lastSeqOf(spare));
+  }
+
+  public ChangeHistory forgetting(long throughSeq) {
+    return new ChangeHistory(
+        runs.stream().filter(run -> run.lastSeq() > throughSeq).toList(),
+        Math.max(knownAfterSeq, throughSeq));
+  }
+
+  private ChangeHistory with(Stream<IdRun> more) {
+    return new ChangeHistory(Stream.concat(runs.stream(), more).toList(), knownAfterSeq);
+  }
+
+  /** The oldest runs, as far as the others come to so many bytes without them. */
+  public List<IdRun> beyond(long keptBytes) {
+    int count = runs.size();
+    for (long bytes = 0; count > 0 && bytes < keptBytes; ) {
+      bytes += runs.get(--count).part().lengthBytes();
+    }
+    return runs.subList(0, count);
+  }
+}
