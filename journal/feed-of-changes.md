@@ -29,5 +29,6 @@ The hash is of the request's JSON with sorted members, and not of its meaning. S
 
 - **A patch can now create a listing,** by bringing back a put that a filter kept out. The old code for a batch with a filter noted only the positions that it deleted or patched, and its puts. It now notes every line that was neither stale nor missing. I found that by reading.
 - A restore with partitions, and the alignment of a new cluster, end the history. The earlier build kept it for equal layouts, but a best-effort backup's partitions may lack rounds, and no run names those.
+- **Runs of ids no longer count as merge debt.** With them, `BulkDraftTest` had writes refused while merges were held up. No write should wait for a feed, so past 4,096 runs the oldest are dropped.
 - Until the formats rise no run is made, and no token is longer.
 - The consumer runs in a quarter of the ordinary seeds of the simulator, with one partition and with several. So it meets every fault, forced recovery and restore that they have.

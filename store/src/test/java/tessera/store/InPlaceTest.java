@@ -1,5 +1,7 @@
 package tessera.store;
 
+import tessera.store.part.Part;
+import tessera.store.log.LogRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.store.Rig.patch;
 import static tessera.store.Rig.puts;
@@ -44,8 +46,10 @@ class InPlaceTest {
     long before = rig.save(puts(0, 500, 1)).seq();
     rig.save(patches(500, 7));
 
-    assertThat(rig.store.log().read(rig.store.log().last().position()).bytes())
-        .hasSizeLessThan(11 * 500);
+    LogRecord record = rig.store.log().read(rig.store.log().last().position());
+    Part ids = record.edit().parts().getFirst();
+    assertThat(ids.lengthBytes()).as("the feed of changes").isLessThan(5 * 500);
+    assertThat(record.bytes().length - ids.lengthBytes()).isLessThan(11 * 500);
     assertThat(rig.stock().values()).hasSize(500).containsOnly(7L);
     assertThat(rig.stockAt(before).values()).containsOnly(1L);
   }

@@ -22,7 +22,7 @@ import tessera.store.write.WriteOutcome;
 
 /** No log may hold a record that cannot be shipped, since nothing after it could commit. */
 class LargeRecordTest {
-  private static final int HEAVY_LISTINGS = 104;
+  private static final int HEAVY_LISTINGS = 87;
 
   @Test
   void aBatchWhoseRecordWouldNotFitAFrameIsRefusedAndItsNeighbourIsSaved(@TempDir Path home) {

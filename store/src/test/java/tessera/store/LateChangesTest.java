@@ -1,5 +1,6 @@
 package tessera.store;
 
+import tessera.store.config.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.store.Rig.delete;
 import static tessera.store.Rig.patch;
@@ -134,7 +135,8 @@ class LateChangesTest {
 
   /** Leaves the merge of all listings on offer. */
   private void offerAMerge() {
-    primary.lead();
+    // Runs of changed ids would have merges of their own.
+    primary.lead(Limits.DEFAULT.keepingChanges(0), false);
     for (int first = 0; first < LISTINGS; first += LISTINGS / Rig.SMALL.mergeWidth()) {
       primary.write(puts(first, LISTINGS / Rig.SMALL.mergeWidth(), 1), null);
     }

@@ -612,7 +612,9 @@ class PinsTest extends Scenario {
   void aSlowCopyPinsItsImageAndSoEndsUnderWrites() {
     start(5, FOR_EVER, 0);
     r.wipe();
-    writeFor(LAG.plus(TWO_LEASES));
+    // So little that the copy has only its last round.
+    writeFor(LAG);
+    cluster.runFor(TWO_LEASES);
     List<Packet> images = watch(sentTo(r).and(carrying(ImageReply.class)));
     var slowly = drop(sentTo(r).and(onChannel(Channel.BULK)));
     r.start();

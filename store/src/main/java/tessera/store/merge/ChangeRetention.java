@@ -21,6 +21,9 @@ record ChangeRetention(LogTail tail, DiskSpace space) {
   /** A run expires whole, and a reader may pass over all of it, so it stays this small. */
   private static final int RUN_DIVISOR = 16;
 
+  /** Merges leave about a hundred. If they cannot keep up, each commit would take ever longer. */
+  private static final int MAX_RUNS = 4096;
+
   long mostRunBytes() {
     return Math.min(tail.committed().config().keptChangesBytes(), allowedBytes()) / RUN_DIVISOR;
   }
@@ -29,10 +32,18 @@ record ChangeRetention(LogTail tail, DiskSpace space) {
   void dropExcess() {
     ChangeHistory changes = tail.staged().changes();
     long allowedBytes = tail.wantsRoom() ? 0 : allowedBytes();
-    if (changes.beyond(allowedBytes).isEmpty() || !tail.isSound()) {
+    if (!changes.beyond(allowedBytes).isEmpty()) {
+      drop(changes.beyond(allowedBytes / 4 * 3));
+    } else if (changes.runs().size() > MAX_RUNS) {
+      drop(changes.runs().subList(0, changes.runs().size() - MAX_RUNS / 4 * 3));
+    }
+  }
+
+  private void drop(List<IdRun> runs) {
+    if (!tail.isSound()) {
       return;
     }
-    List<PartId> ids = changes.beyond(allowedBytes / 4 * 3).stream().map(IdRun::id).toList();
+    List<PartId> ids = runs.stream().map(IdRun::id).toList();
     try {
       tail.append(new Edit.Merge(ids, Optional.empty(), new int[0], PatchSet.EMPTY), List.of());
     } catch (DiskFullException evenWithBallast) {

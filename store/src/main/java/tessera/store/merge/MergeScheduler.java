@@ -129,9 +129,9 @@ public final class MergeScheduler {
         List.of(
             new MergeBackpressure.Family(ofSegments, plan(ofListings, committed.segments(), idle)),
             new MergeBackpressure.Family(ofSegments, plan(inForce, committed.versions(), idle)),
-            new MergeBackpressure.Family(ofKeys, plan(ofKeys, youngKeys, idle)),
-            new MergeBackpressure.Family(ofIds, planIds(ofIds, idRuns, idle))),
+            new MergeBackpressure.Family(ofKeys, plan(ofKeys, youngKeys, idle))),
         bulk);
+    planIds(ofIds, idRuns, idle);
     planEditions(inForce, committed);
     if (tail.wantsRoom() && context.jobs().nanos() - resumeNanos >= 0) {
       freeRoom(ofSegments, committed.segments());
@@ -387,13 +387,14 @@ public final class MergeScheduler {
   }
 
   /**
-   * As {@link #plan}. Small runs wait long for a merge, and must not keep many log files meanwhile.
+   * No write waits for these merges. Small runs wait long for one, and must not keep many log files
+   * meanwhile.
    */
-  private List<Candidate> planIds(MergePolicy policy, List<IdRun> runs, boolean idle) {
+  private void planIds(MergePolicy policy, List<IdRun> runs, boolean idle) {
     if (runs.isEmpty() || tail.wantsRoom()) {
-      return List.of();
+      return;
     }
-    List<Candidate> candidates = plan(policy, runs, idle);
+    var _ = plan(policy, runs, idle);
     Set<PartId> free = freeIds();
     long logFiles =
         runs.stream()
@@ -404,7 +405,6 @@ public final class MergeScheduler {
     if (logFiles > MAX_LOG_FILES_OF_RUNS && context.jobs().nanos() - resumeNanos >= 0) {
       freeRoom(policy, runs);
     }
-    return candidates;
   }
 
   /**
