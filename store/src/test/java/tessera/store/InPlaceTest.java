@@ -1,7 +1,5 @@
 package tessera.store;
 
-import tessera.store.part.Part;
-import tessera.store.log.LogRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.store.Rig.patch;
 import static tessera.store.Rig.puts;
@@ -24,6 +22,8 @@ import tessera.index.search.Searcher;
 import tessera.index.segment.LiveSegment;
 import tessera.index.terms.Term;
 import tessera.store.config.ConfigChange;
+import tessera.store.log.LogRecord;
+import tessera.store.part.Part;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 

@@ -1,6 +1,5 @@
 package tessera.store;
 
-import tessera.store.config.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.store.Rig.delete;
 import static tessera.store.Rig.patch;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
+import tessera.store.config.Limits;
 import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
