@@ -148,16 +148,16 @@ final class Pages implements ReadWork, GatheredWork {
   /** A bit for each search that matched nothing, since one may be run more than once. */
   private long unmatched;
 
-  private Pages(List<Source> sources, IndexView view, boolean asList) {
+  private Pages(List<Source> sources, IndexView view, boolean asList, boolean isShort) {
     this.sources = sources;
     this.asList = asList;
-    isHeavy = ParsePolicy.mayBeSlow(members(), view) || !parseWhileLight();
+    isHeavy = ParsePolicy.mayBeSlow(members(), isShort, view) || !parseWhileLight();
     mayBeCostly = isHeavy || countsFar();
   }
 
-  static Pages one(Search search, PinnedRead read) {
+  static Pages one(Search search, boolean isShort, PinnedRead read) {
     IndexView view = read.index();
-    return new Pages(List.of(sourceOf(search, view, read)), view, /* asList= */ false);
+    return new Pages(List.of(sourceOf(search, view, read)), view, /* asList= */ false, isShort);
   }
 
   static Pages all(List<Search> searches, PinnedRead read) {
@@ -165,14 +165,15 @@ final class Pages implements ReadWork, GatheredWork {
     return new Pages(
         searches.stream().map(search -> sourceOf(search, view, read)).toList(),
         view,
-        /* asList= */ true);
+        /* asList= */ true,
+        /* isShort= */ false);
   }
 
   static Pages gets(JsonNode members, PinnedRead read) {
     IndexView view = read.index();
     var source = new Source(members, () -> new Listings(GetsRequest.parse(members, view.schema())));
 
-    return new Pages(List.of(source), view, /* asList= */ false);
+    return new Pages(List.of(source), view, /* asList= */ false, /* isShort= */ false);
   }
 
   private static Source sourceOf(Search search, IndexView view, PinnedRead read) {

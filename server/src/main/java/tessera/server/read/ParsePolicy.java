@@ -3,7 +3,9 @@ package tessera.server.read;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import tessera.cluster.secrets.ApiKey;
 import tessera.index.segment.IndexView;
+import tessera.server.http.Exchange;
 import tools.jackson.databind.JsonNode;
 
 /** Tells which requests an event loop may parse. */
@@ -24,15 +26,26 @@ final class ParsePolicy {
 
   private ParsePolicy() {}
 
+  /** Whether a request, with all that its key adds, is too short to reach any of the limits. */
+  static boolean isShort(Exchange exchange) {
+    ApiKey key = exchange.key();
+    return (key == null || !key.limits().onlySearches())
+        && exchange.body().length + exchange.target().query().length() <= QUICK_ANALYSED_CHARS;
+  }
+
   /**
    * Whether it may take long to parse the searches of one request, or to find the synonyms of their
    * words.
+   *
+   * @param areShort see {@link #isShort}
    */
-  static boolean mayBeSlow(List<JsonNode> searches, IndexView view) {
+  static boolean mayBeSlow(List<JsonNode> searches, boolean areShort, IndexView view) {
     var size = new ParsePolicy();
     boolean hasQuery = false;
     for (JsonNode members : searches) {
-      size.add("", members);
+      if (!areShort) {
+        size.add("", members);
+      }
       hasQuery |= !members.path("q").stringValue("").isBlank();
     }
     double scale = 1 + (searches.size() - 1.0) / FURTHER_SEARCH_PART;

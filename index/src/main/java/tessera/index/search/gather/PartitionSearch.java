@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import tessera.index.Json;
 import tessera.index.SearchContext;
 import tessera.index.SearchProfile;
 import tessera.index.search.collect.Hit;
@@ -23,6 +22,7 @@ import tessera.index.search.relevance.Score;
 import tessera.index.search.relevance.Scores;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.RecentSearches;
+import tessera.index.search.request.SearchJson;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.request.SortKey;
 import tessera.index.search.result.IndexSearch;
@@ -54,7 +54,7 @@ final class PartitionSearch {
       SearchContext context) {
     this.view = view;
     profile = context.profile();
-    JsonNode members = Json.read(in.array());
+    JsonNode members = SearchJson.read(in.array());
     request = SearchRequest.parse(members, view.schema(), isId);
     RecentSearches.of(view).note(request, members);
     List<FacetGroup> groups = FacetGroup.allOf(request);

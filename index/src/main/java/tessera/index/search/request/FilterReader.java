@@ -81,7 +81,7 @@ final class FilterReader {
       }
     }
     entries.sort(IN_ORDER);
-    return entries;
+    return List.copyOf(entries);
   }
 
   private Condition operator(String name, JsonNode operand, int depth) {

@@ -29,8 +29,8 @@ final class Fingerprint {
 
   /** What gives a field's values their order and makes them equal. */
   void addTypeOf(Field field) {
-    add(field.name());
-    add(field.type().name());
+    add(field.name().hashCode());
+    add(field.type().name().hashCode());
     add(field.places());
   }
 

@@ -69,9 +69,15 @@ public final class Query {
     filter =
         new Filter(
             operators.within(
-                body.read("scope", scope -> Scopes.read(scope, schema)).orElse(List.of())),
-            body.read("filter", entries -> FilterReader.read(entries, schema)).orElse(List.of()),
-            body.read("exclude", entries -> FilterReader.read(entries, schema, Effect.HIDES))
+                body.readOnce("scope", schema, null, scope -> Scopes.read(scope, schema))
+                    .orElse(List.of())),
+            body.readOnce("filter", schema, null, entries -> FilterReader.read(entries, schema))
+                .orElse(List.of()),
+            body.readOnce(
+                    "exclude",
+                    schema,
+                    null,
+                    entries -> FilterReader.read(entries, schema, Effect.HIDES))
                 .orElse(List.of()));
     this.part = part;
     also = Also.read(body, schema);
@@ -279,7 +285,7 @@ public final class Query {
       if (field.searched()) {
         meaning.add(field.ordinal());
         meaning.add(field.headline() ? 1 : 0);
-        meaning.add(field.language() == null ? "" : field.language().name());
+        meaning.add(field.language() == null ? 0 : field.language().name().hashCode());
       }
     }
   }

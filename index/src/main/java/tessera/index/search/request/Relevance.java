@@ -132,7 +132,11 @@ public final class Relevance {
   /** Adds the types of the fields that decide a listing's score, or whether it gets one. */
   void addTypesTo(Fingerprint meaning, Query query, Schema schema) {
     if (!query.words().isEmpty()) {
-      schema.fields().stream().filter(Field::searched).forEach(meaning::addTypeOf);
+      for (Field field : schema.fields()) {
+        if (field.searched()) {
+          meaning.addTypeOf(field);
+        }
+      }
     }
     for (Boost boost : boosts) {
       boost.holders.filter().forEach(meaning::addTypesIn);

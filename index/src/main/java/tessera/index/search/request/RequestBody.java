@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
@@ -50,6 +51,13 @@ final class RequestBody {
     }
   }
 
+  /** As {@link #read}, with a reader that suits {@link RecurringMembers#meaningOf}. */
+  <T> Optional<T> readOnce(
+      String name, Schema schema, @Nullable Object defaults, Function<JsonNode, T> reader) {
+    var terms = new RecurringMembers.Terms(name, schema, defaults);
+    return read(name, value -> RecurringMembers.meaningOf(value, terms, reader));
+  }
+
   /** The same request with just some of its members. */
   RequestBody only(String... names) {
     ObjectNode some = Json.MAPPER.createObjectNode().setAll((ObjectNode) object);
@@ -64,7 +72,7 @@ final class RequestBody {
   }
 
   Projection fields(Schema schema) {
-    return read("fields", names -> Projection.of(names(names), schema))
+    return readOnce("fields", schema, null, names -> Projection.of(names(names), schema))
         .orElseGet(() -> Projection.all(schema));
   }
 

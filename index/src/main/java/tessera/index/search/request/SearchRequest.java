@@ -141,10 +141,8 @@ public final class SearchRequest {
     explain = Explain.read(body, query.operators(), schema);
     suggest = body.read("suggest", value -> RequestBody.integer(value, 0, MAX_SUGGESTIONS));
     int usualLimit = body.read("facet_limit", value -> Facet.limit(value)).orElse(10);
-    facets =
-        body.read(
-            "facets",
-            list -> Facet.parseAll(list, new Facet.Defaults(usualLimit, distinct), schema));
+    var usual = new Facet.Defaults(usualLimit, distinct);
+    facets = body.readOnce("facets", schema, usual, list -> Facet.parseAll(list, usual, schema));
     countUpTo = body.read("count_up_to", SearchRequest::countUpTo).orElse(1_000L);
     int greatestLimit = 0;
     for (Facet facet : facets.orElse(List.of())) {
