@@ -22,7 +22,7 @@ import tessera.store.env.ThreadLoop;
 
 /** One build's searcher, on its own copy of a store. It merges nothing, so all meet the same segments. */
 public final class Player implements BiFunction<byte[], Boolean, byte[]> {
-  private final IndexView view;
+  final IndexView view;
   private final Searcher searcher = new Searcher();
   private final BytesRefBuilder answer = new BytesRefBuilder();
   private SearchAfter next;
