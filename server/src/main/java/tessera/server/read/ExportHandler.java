@@ -73,7 +73,8 @@ public final class ExportHandler implements AutoCloseable {
               () -> parse(exchange, read, arguments.rest(), extras, cursor, parsing.bytes());
           if (since != null
               || arguments.rest().has("q")
-              || ParsePolicy.mayBeSlow(List.of(arguments.rest()), /* areShort= */ false, read.index())) {
+              || ParsePolicy.mayBeSlow(
+                  List.of(arguments.rest()), /* areShort= */ false, read.index())) {
             parsers.execute(() -> read.run(_ -> admitOnLoop(read, parser.get())));
           } else {
             admit(parser.get());
