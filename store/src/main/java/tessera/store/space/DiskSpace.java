@@ -335,7 +335,10 @@ public final class DiskSpace {
         takesOnlyDeletes() ? Math.clamp(returningBytes, leastBytes(), marginBytes) : marginBytes;
     // Only a checkpoint frees a merge's inputs.
     leftBytes += Math.max(0, ballast.nextCheckpointBytes() + leastBytes() - ballast.sizeBytes());
-    return spent ? 0 : Math.max(0, usableBytes() - unwrittenBytes() - leftBytes);
+    // What a standby lacks may be just the files that a small merge would free.
+    long smallBytes = Math.min(leastBytes() / 2, freeBytes - leftBytes);
+    long roomBytes = Math.max(usableBytes() - leftBytes, smallBytes);
+    return spent ? 0 : Math.max(0, roomBytes - unwrittenBytes());
   }
 
   /** Sets room aside for a merge's output, if there is enough. */
