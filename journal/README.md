@@ -99,7 +99,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [What a search costs one partition of 20M listings](one-partitions-searches.md)
 - [Evidence between groups](evidence-between-groups.md)
 - [A new cluster with partitions](new-partitioned-cluster.md)
-- [A follower cluster and its promotions: designed and modelled, not built](followers.md)
+- [A follower cluster and its promotions: the design and its models](followers.md)
+- [Building the follower: copies as ordinary rounds](building-the-follower.md)
 - [The link between a follower and its source](the-followers-link.md)
 - [Listings that 0.4.0 put in the wrong partition are reported, and not moved](misplaced-listings.md)
 

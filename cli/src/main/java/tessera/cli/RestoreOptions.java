@@ -61,12 +61,9 @@ final class RestoreOptions {
 
   BackupRestore.Plan plan(long clusterId, GroupId group, int nodesPerDisk) throws IOException {
     OptionalLong parent = clone ? OptionalLong.empty() : OptionalLong.of(backup().clusterId());
-    Optional<Epoch> bestEffortEpoch =
-        Optional.of(backup())
-            .filter(BackupDescription::bestEffort)
-            .map(backup -> Token.parse(backup.token()).epoch());
+    Epoch lastEpoch = Token.parse(backup().token()).epoch();
     return new BackupRestore.Plan(
-        backup().image(), parent, clusterId, group, nodesPerDisk, bestEffortEpoch);
+        backup().image(), parent, clusterId, group, nodesPerDisk, lastEpoch, backup().bestEffort());
   }
 
   /** Fills an empty directory for a group's first node, and gives that group's first record. */

@@ -133,6 +133,7 @@ final class MessageRouter {
       case DirectoryMessage.AskMembers _ ->
           self.send(from, new DirectoryMessage.Members(self.directory().allMembers()));
       case Outdated _, DirectoryMessage.LeaderReply _, DirectoryMessage.Members _ -> {}
+      case FollowMessage.Promote command -> parts.link.onPromote(command);
       case LinkMessage _, FollowMessage _ -> {}
       case Follow _,
           Leave _,

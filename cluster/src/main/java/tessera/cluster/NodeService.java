@@ -115,6 +115,11 @@ record NodeService(
   }
 
   @Override
+  public CompletableFuture<Long> promote() {
+    return onLoop(link::promote);
+  }
+
+  @Override
   public CompletableFuture<Source> asSource() {
     return onLoop(result -> result.completeAsync(link::asSource, Runnable::run));
   }

@@ -9,6 +9,7 @@ import tessera.store.checkpoint.Backup;
 import tessera.store.checkpoint.Image;
 import tessera.store.context.StoreContext;
 import tessera.store.file.FileLease;
+import tessera.store.id.GroupId;
 import tessera.store.identity.IdentityFile;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Blob;
@@ -127,7 +128,7 @@ public final class Images {
   public void forFollower(OptionalLong round, Consumer<Optional<Backup>> done) {
     kept.states().stream()
         .map(SnapshotState::manifest)
-        .filter(state -> state.round() == round.orElse(state.round()))
+        .filter(state -> round.isEmpty() || round.getAsLong() == roundOf(state, identity.groupId()))
         .filter(state -> state.prepared() == null && !state.lineage().follows())
         .reduce((_, later) -> later)
         .ifPresentOrElse(
@@ -138,5 +139,10 @@ public final class Images {
   /** The same, of the state after the last record, committed or not. */
   public void backUpWholeLog(Consumer<Optional<Backup>> done) {
     current.maintenance().backUpWholeLog(identity.clusterId(), done);
+  }
+
+  /** With one partition each record counts as a round. */
+  static long roundOf(Manifest state, GroupId group) {
+    return group.isPartitioned() ? state.round() : state.position().value();
   }
 }

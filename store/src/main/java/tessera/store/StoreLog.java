@@ -75,9 +75,14 @@ public final class StoreLog {
         && epochAt(record.position()).equals(record.epoch());
   }
 
-  /** In a follower: how far the committed state has come in its source's log. Any thread. */
+  /** In a follower: how far the committed state has come in its first stream. Any thread. */
   public Optional<StreamPosition> copied() {
-    return Optional.ofNullable(current.committed().log().following().copied());
+    return current.committed().log().following().copied().stream().findFirst();
+  }
+
+  /** The number by which a follower asks for an image of the committed state. */
+  public long imageRound() {
+    return Images.roundOf(current.committed(), identity.groupId());
   }
 
   /** What this node can do for a follower that has come so far. */

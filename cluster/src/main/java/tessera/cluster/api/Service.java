@@ -97,6 +97,12 @@ public interface Service {
 
   BackupService backups();
 
+  /** Has this follower take the writes over from its source, and gives the timeline once it has. */
+  default CompletableFuture<Long> promote() {
+    return CompletableFuture.failedFuture(
+        Refusal.Code.INVALID_REQUEST.because("this node is in no cluster"));
+  }
+
   /** What a new follower of this cluster must know. */
   default CompletableFuture<Source> asSource() {
     return CompletableFuture.failedFuture(

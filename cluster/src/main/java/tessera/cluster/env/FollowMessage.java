@@ -3,7 +3,9 @@ package tessera.cluster.env;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Member;
+import tessera.cluster.group.Source;
 import tessera.store.checkpoint.Image;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogPosition;
 import tessera.store.id.StreamPosition;
 import tessera.store.id.Token;
@@ -51,4 +53,13 @@ public sealed interface FollowMessage extends Message {
 
   /** The answer to a heartbeat, with the merges' outputs that can be copied ahead. */
   record Exporting(long session, List<Blob> offers) implements FollowMessage {}
+
+  /** Within a follower: tells its primary that an operator wants it to end this timeline. */
+  record Promote(long timeline) implements FollowMessage {}
+
+  /** See {@link tessera.store.follow.Promotion.Ask}. The owner will follow the one that asks. */
+  record AskTurn(Source follower, Lineage copied) implements FollowMessage {}
+
+  /** The old owner has committed and recorded this, and will never take writes of that timeline. */
+  record Released(Lineage release) implements FollowMessage {}
 }

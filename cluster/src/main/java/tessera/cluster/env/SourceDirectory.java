@@ -44,7 +44,7 @@ public final class SourceDirectory {
   }
 
   /** A promotion changes only the record of the group that orders writes. */
-  void learn(ClusterRecord record) {
+  public void learn(ClusterRecord record) {
     Source next = record.source();
     if (next == null || !record.group().ordersWrites()) {
       return;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.cluster.api.Role;
@@ -37,6 +38,7 @@ public final class ClusterLink {
   private final Supplier<RoleState> roleState;
   private final LogExporter exporter;
   private final SourceVouches vouches;
+  private final Promoter promoter;
   private final Map<SourceStream, StreamPuller> pullers = new LinkedHashMap<>();
 
   public ClusterLink(NodeContext context, Supplier<RoleState> roleState, LogExporter exporter) {
@@ -45,6 +47,7 @@ public final class ClusterLink {
     this.roleState = roleState;
     this.exporter = exporter;
     this.vouches = new SourceVouches(context);
+    this.promoter = new Promoter(context, roleState, this::describe);
   }
 
   /** Takes what a {@linkplain Member#foreign foreign} node has sent, but for writes. */
@@ -66,6 +69,8 @@ public final class ClusterLink {
       case LogMessage.Leave(long session) -> exporter.onLeave(from, session);
       case FollowMessage.Owner owner -> self.source().onOwner(from, owner);
       case FollowMessage.Newest newest when asksTheSource() -> vouches.onNewest(newest);
+      case FollowMessage.AskTurn ask -> promoter.onAskTurn(from, ask);
+      case FollowMessage.Released news -> promoter.onReleased(news);
       default -> livePullers().forEach(puller -> puller.onMessage(from, message));
     }
   }
@@ -86,6 +91,19 @@ public final class ClusterLink {
     if (!formats.hasLog(Formats.SIXTH_LOG)) {
       throw Formats.needsThisRelease("a follower");
     }
+    return describe();
+  }
+
+  /** See {@link tessera.cluster.api.Service#promote}. */
+  public void promote(CompletableFuture<Long> result) {
+    promoter.promote(result);
+  }
+
+  public void onPromote(FollowMessage.Promote command) {
+    promoter.onPromote(command);
+  }
+
+  private Source describe() {
     return new Source(
         self.store().identity().clusterId(),
         self.group().partitions(),
@@ -107,6 +125,7 @@ public final class ClusterLink {
 
   public void tick() {
     exporter.tick();
+    promoter.tick();
     if (self.follows()) {
       self.source().tick();
     }

@@ -71,7 +71,11 @@ final class SourceVouches {
     return self.store()
         .log()
         .copied()
-        .filter(own -> own.timeline() == end.timeline() && own.after().compareTo(end.after()) >= 0)
+        .filter(
+            own ->
+                own.timeline() > end.timeline()
+                    || (own.timeline() == end.timeline()
+                        && own.after().compareTo(end.after()) >= 0))
         .isPresent();
   }
 

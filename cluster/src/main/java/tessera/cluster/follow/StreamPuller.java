@@ -161,8 +161,7 @@ final class StreamPuller implements BlobFetcher.Listener {
       }
       case FollowMessage.Exporting news when isOf(open, news.session()) -> {
         patience = FIRST_PATIENCE;
-        offers = news.offers();
-        stream.expect(offers);
+        offers = stream.expect(news.offers());
         if (open.log != null && stream.lacking().isEmpty()) {
           refusals = 0;
           open.needed = open.log.taken().position();

@@ -66,7 +66,7 @@ public record ClusterRecord(
 
   /** What a log begins as that is new, or has lost the release of a fence. */
   public @Nullable Lineage asFollower() {
-    return source == null ? null : Lineage.copying(source.clusterId(), 0);
+    return source == null ? null : source.firstLineage();
   }
 
   public List<Long> ancestors() {

@@ -1,14 +1,38 @@
 package tessera.cluster.group;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.store.id.Lineage;
 
 /**
- * The cluster that a follower was made to follow.
+ * The cluster that a follower was made to follow, or that it has handed over to.
  *
  * @param peers HOST:PORT of some of its nodes, any one of which names the others
+ * @param release if this cluster has handed the writes over to it, the last time that it did
  */
-public record Source(long clusterId, int partitions, List<String> peers) {
+public record Source(
+    long clusterId,
+    int partitions,
+    List<String> peers,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Lineage release) {
+  public Source(long clusterId, int partitions, List<String> peers) {
+    this(clusterId, partitions, peers, null);
+  }
+
+  public Source after(Lineage released) {
+    return new Source(clusterId, partitions, peers, released);
+  }
+
+  /** What a log begins as that is new, or has lost the release. */
+  public Lineage firstLineage() {
+    if (release == null) {
+      return Lineage.copying(clusterId, partitions);
+    }
+    return release.copies() ? release.following(Lineage.Role.COPYING, partitions) : release;
+  }
+
   /** Why a cluster with so many partitions cannot follow it, if it cannot. */
   public Optional<String> objectionToFollowerOf(int own) {
     return own == partitions

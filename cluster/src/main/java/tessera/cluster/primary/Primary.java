@@ -37,6 +37,7 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.store.Store;
 import tessera.store.config.Config;
+import tessera.store.follow.Promotion;
 import tessera.store.follow.SourceStream;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
@@ -232,6 +233,11 @@ public final class Primary implements RoleState {
   /** In a follower: what it copies of the source. */
   public List<SourceStream> streams() {
     return isListed() ? writer.streams() : List.of();
+  }
+
+  /** Only of the group that orders writes, and while it can expect to commit. */
+  public Optional<Promotion> promotion() {
+    return writer().flatMap(StoreWriter::promotion);
   }
 
   /** Asks a standby to take over now, which spares writes the wait for this node's silence. */

@@ -42,8 +42,8 @@ public final class BackupRestore {
    * @param parent the cluster that the backup is from, unless the new one is to refuse its tokens
    * @param clusterId the new one's
    * @param nodesPerDisk as the new cluster will run, which need not be as the old one did
-   * @param bestEffortEpoch of a best-effort backup, the epoch of its last seq. The primary's image
-   *     may be from before that.
+   * @param lastEpoch that of the backup's last seq. The primary's image may be from before that in
+   *     a best-effort backup, and a cluster that has followed another has epochs of its own.
    */
   public record Plan(
       Image backup,
@@ -51,11 +51,12 @@ public final class BackupRestore {
       long clusterId,
       GroupId group,
       int nodesPerDisk,
-      Optional<Epoch> bestEffortEpoch) {
+      Epoch lastEpoch,
+      boolean isBestEffort) {
     /** For a backup of one committed state. */
     public Plan(
         Image backup, OptionalLong parent, long clusterId, GroupId group, int nodesPerDisk) {
-      this(backup, parent, clusterId, group, nodesPerDisk, Optional.empty());
+      this(backup, parent, clusterId, group, nodesPerDisk, Epoch.NONE, false);
     }
 
     /** The backup's files that must be in the directory, each with the name that it has there. */
@@ -80,17 +81,14 @@ public final class BackupRestore {
 
     private Epoch epoch() {
       Epoch logged = backup.at().epoch();
-      return bestEffortEpoch
-          .filter(last -> last.isAfter(logged))
-          .orElse(logged)
-          .ofNewCluster(clusterId);
+      return (lastEpoch.isAfter(logged) ? lastEpoch : logged).ofNewCluster(clusterId);
     }
 
     /** There is none if both clusters have one partition. */
     private Optional<Repartition> share() {
       GroupImages images = GroupImages.of(backup);
       return group.isPartitioned() || images.partitions().size() > 1
-          ? Optional.of(new Repartition(images, group, epoch(), bestEffortEpoch.isPresent()))
+          ? Optional.of(new Repartition(images, group, epoch(), isBestEffort))
           : Optional.empty();
     }
   }

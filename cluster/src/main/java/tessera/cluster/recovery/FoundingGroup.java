@@ -92,6 +92,15 @@ record FoundingGroup(
         .orElseThrow();
   }
 
+  /** It is later than {@link #newestEpoch} only if the rounds were another cluster's. */
+  Epoch newestRoundEpoch() {
+    return nodeReports.values().stream()
+        .flatMap(each -> Stream.ofNullable(each.rounds()))
+        .map(RoundHistory::lastEpoch)
+        .max(Comparator.naturalOrder())
+        .orElse(Epoch.NONE);
+  }
+
   boolean hasEpochAsIn(Map<GroupId, Roster> rosters) {
     return recorded.epoch().equals(Objects.requireNonNull(rosters.get(id)).epoch());
   }

@@ -254,7 +254,10 @@ public final class NewClusterRecovery {
   private List<ClusterRecord> successorsOf(ClusterRecord old, List<FoundingGroup> groups) {
     long clusterId = self.newClusterId();
     Epoch newest =
-        Stream.concat(Stream.of(self.epoch()), groups.stream().map(FoundingGroup::newestEpoch))
+        Stream.concat(
+                Stream.of(self.epoch()),
+                groups.stream()
+                    .flatMap(each -> Stream.of(each.newestEpoch(), each.newestRoundEpoch())))
             .max(Comparator.naturalOrder())
             .orElseThrow();
     // A partition may yet be claimed in doubt, and its nodes can move only to a later epoch.
@@ -267,7 +270,10 @@ public final class NewClusterRecovery {
             old.ancestors().stream(),
             named(groups).values().stream()
                 .flatMap(each -> Stream.ofNullable(each.unloggedAncestor())));
-    List<Long> ancestors = Stream.concat(earlier, Stream.of(old.clusterId())).distinct().toList();
+    List<Long> ancestors =
+        Stream.concat(earlier, Stream.of(self.store().historyId(), old.clusterId()))
+            .distinct()
+            .toList();
     List<GroupId> givenUp = new GroupLosses(groups, mayGiveUp).givenUp();
     List<ClusterRecord> records = new ArrayList<>();
     for (FoundingGroup group : groups) {

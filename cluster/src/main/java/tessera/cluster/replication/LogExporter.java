@@ -207,7 +207,7 @@ public final class LogExporter {
         && !self.store().disk().isShort()
         && !self.store().lineage().follows()
         && self.store().config().filter(own -> own.formats().hasLog(Formats.SIXTH_LOG)).isPresent()
-        && (round == null || self.store().rounds().committed() >= round);
+        && (round == null || self.store().log().imageRound() >= round);
   }
 
   private void hold(Key key, OptionalLong round) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -127,11 +128,15 @@ public record PatchSet(byte[] bytes) {
 
   /** The patches of all other docs. */
   public PatchSet without(BitSet docs) {
-    if (isEmpty() || docs.isEmpty()) {
+    return docs.isEmpty() ? this : only(doc -> !docs.get(doc));
+  }
+
+  public PatchSet only(IntPredicate docs) {
+    if (isEmpty()) {
       return this;
     }
     Builder kept = new Builder();
-    forEach((doc, overlay) -> kept.add(doc, docs.get(doc) ? Overlay.EMPTY : overlay));
+    forEach((doc, overlay) -> kept.add(doc, docs.test(doc) ? overlay : Overlay.EMPTY));
     return kept.build();
   }
 

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -398,7 +397,8 @@ class BestEffortBackupTest extends PartitionScenario {
             7,
             group,
             1,
-            Optional.ofNullable(backup.contents().bestEffort()).map(_ -> snapshot.epoch()));
+            snapshot.epoch(),
+            backup.contents().bestEffort() != null);
     Machine any = cluster.running().getFirst();
     for (Blob file : plan.backup().blobs()) {
       String name = plan.files().get(file.name());

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.LogMessage;
@@ -23,6 +25,8 @@ import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
+@ParameterizedClass(name = "partitions: {0}")
+@ValueSource(ints = {1, 2})
 class FollowerLinkTest extends FollowerScenario {
   @Test
   void itCopiesASourceThatIsAtWorkAndThenTakesEachByteOnce() {

@@ -4,29 +4,43 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.FollowMessage;
+import tessera.cluster.env.FollowMessage.AskTurn;
 import tessera.cluster.env.Message;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.id.Lineage;
+import tessera.store.id.Lineage.Role;
+import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 
-/** A cluster and its follower, 70 ms apart, with one partition and with two. */
-@ParameterizedClass(name = "partitions: {0}")
-@ValueSource(ints = {1, 2})
+/**
+ * A cluster and its follower, 70 ms apart. A parameterized subclass sets the number of partitions.
+ */
 abstract class FollowerScenario extends Scenario {
   static final ReadConsistency FRESH =
       new ReadConsistency(List.of(), OptionalLong.empty(), true, Duration.ofSeconds(2));
 
-  @Parameter int partitions = 1;
+  static final Predicate<Packet> READY =
+      askTurn(ask -> ask.copied().heir() == ask.follower().clusterId());
+  static final Predicate<Packet> ASK_FENCE = askTurn(_ -> true).and(READY.negate());
+
+  @Parameter(0)
+  int partitions = 1;
+
   Cluster follower;
   Predicate<Packet> link;
 
@@ -36,7 +50,11 @@ abstract class FollowerScenario extends Scenario {
   }
 
   void startFollower() {
-    follower = cluster.newFollower(cluster.layout());
+    startFollower(cluster.layout());
+  }
+
+  void startFollower(Layout layout) {
+    follower = cluster.newFollower(layout);
     link = Cluster.around(follower.machines().toArray(Machine[]::new));
     cluster.network().setDistance(link, ofMillis(35));
     follower.machines().forEach(Machine::start);
@@ -67,5 +85,70 @@ abstract class FollowerScenario extends Scenario {
         "the follower has seq " + seq,
         () -> follower.isHealthy() && follower.primary().store().snapshots().newestSeq() >= seq);
     assertThat(listings(follower)).isPositive().isEqualTo(listings(cluster));
+  }
+
+  static Map<Machine, Backup> backUp(Cluster side) {
+    Map<Machine, Backup> disks = new LinkedHashMap<>();
+    side.machines().forEach(machine -> disks.put(machine, machine.backup()));
+    return disks;
+  }
+
+  /** One node is lost for good, and the others come back with old disks. */
+  void forceBackTo(Cluster side, Map<Machine, Backup> disks) {
+    side.leaveFaultModel();
+    disks.forEach(Machine::rollBack);
+    List<Machine> left = side.standbys();
+    Set<String> gone = Set.of(side.primary().name());
+    Machine lost = side.primary();
+    lost.wipe();
+    boot(left.toArray(Machine[]::new));
+    side.await(left.getFirst().call(node -> node.forceRecovery(gone)));
+    lost.start();
+  }
+
+  static long seqOf(Machine node) {
+    return node.store().snapshots().newestSeq();
+  }
+
+  /** From here on {@code cluster} is the new owner. */
+  long promote() {
+    long timeline = cluster.await(follower.standbys().getFirst().call(Service::promote));
+    swap();
+    return timeline;
+  }
+
+  void swap() {
+    Cluster old = cluster;
+    cluster = follower;
+    follower = old;
+  }
+
+  SimulatedNetwork.Rule fenceAndHoldReady() {
+    var late = hold(READY);
+    var _ = follower.primary().call(Service::promote);
+    awaitSent("the follower is ready", READY);
+    return late;
+  }
+
+  void assertHonouredEverywhere(List<Token> tokens) {
+    for (Cluster side : cluster.withPartner()) {
+      for (Machine node : side.machines()) {
+        tokens.forEach(token -> assertThat(refusalOf(node, after(token))).isEmpty());
+      }
+    }
+  }
+
+  void awaitRole(Cluster side, Role role) {
+    side.await(
+        "a cluster is " + role, () -> side.primary().isUp() && lineageOf(side).role() == role);
+  }
+
+  static Lineage lineageOf(Cluster side) {
+    return side.primary().store().lineage();
+  }
+
+  static Predicate<Packet> askTurn(Predicate<AskTurn> test) {
+    return packet ->
+        packet.message() instanceof FollowMessage.Across(_, AskTurn ask) && test.test(ask);
   }
 }

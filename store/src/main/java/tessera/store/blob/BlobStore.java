@@ -385,9 +385,10 @@ public final class BlobStore implements Blobs {
   }
 
   private Optional<Extent> round(PartId output, int ordinal) {
-    CatchUpRound wanted = new CatchUpRound(output.number(), ordinal);
+    CatchUpRound wanted = new CatchUpRound(output.withOrigin(0).number(), ordinal);
     return held.values().stream()
         .filter(own -> wanted.equals(own.round) && idOf(own.blob).epoch().equals(output.epoch()))
+        .filter(own -> idOf(own.blob).origin() == output.origin())
         .map(own -> own.extent)
         .findAny();
   }

@@ -28,6 +28,7 @@ import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.ManifestLog;
 import tessera.store.manifest.Replay;
+import tessera.store.manifest.ReplayParts;
 import tessera.store.manifest.RoundReader;
 import tessera.store.part.Part;
 import tessera.store.segment.SegmentJournals;
@@ -168,7 +169,7 @@ public final class WholeLogBackup {
     done.accept(made);
   }
 
-  private final class ReopenedParts implements Replay.Parts {
+  private final class ReopenedParts implements ReplayParts {
     @Override
     public ImageReader images() {
       return CheckpointCodec::readCopied;

@@ -16,7 +16,7 @@ public interface Promotion {
    * @param copied the lineage that all its groups have committed. If that is a fence for it, this
    *     says that it is ready, and otherwise that it wants one.
    */
-  record Ask(long follower, Lineage copied) {}
+  record Ask(long follower, int partitions, Lineage copied) {}
 
   /** On a follower: what it has to say, if anything. It wants a fence only if {@code isWanted}. */
   Optional<Ask> ask(boolean isWanted);
@@ -24,7 +24,9 @@ public interface Promotion {
   /** On the owner. */
   void onAsk(Ask ask);
 
-  /** On the old owner: its release, once all its groups have committed that. */
+  /**
+   * On the old owner: its release, once no forced recovery of a partitioned cluster can lose that.
+   */
   Optional<Lineage> release();
 
   /** On a follower: takes over, if this is the release of the fence that it holds. */

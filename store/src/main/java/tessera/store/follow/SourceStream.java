@@ -48,8 +48,8 @@ public interface SourceStream {
   /** The source no longer has a file that is {@link #lacking}. */
   void gone(Blob lacked);
 
-  /** The files that the source is about to log. Those that are held go ahead to this group. */
-  void expect(List<Blob> offers);
+  /** The files that the source is about to log. Gives those that are worth fetching ahead. */
+  List<Blob> expect(List<Blob> offers);
 
   /** The blob as which a file of the source is to be written here. */
   Blob local(Blob ofSource);

@@ -22,6 +22,11 @@ public record Epoch(long value) implements Comparable<Epoch> {
     return new Epoch(value + 2 * LEAP + Math.floorMod(clusterId, NEW_CLUSTER_EPOCHS));
   }
 
+  /** What an epoch needs added, to leap from this one. */
+  public long leapLackedBy(Epoch other) {
+    return Math.max(0, value + 2 * LEAP - other.value);
+  }
+
   public Epoch next() {
     return new Epoch(value + 1);
   }

@@ -14,15 +14,22 @@ import org.apache.lucene.store.DataOutput;
  * @param turn the record in the owner's ordering log that last opened or fenced it. A cluster that
  *     has released a fence names that.
  * @param heir the cluster id of the follower for which {@code turn} is a fence, or 0 if it is none
+ * @param sourcePartitions those of the owner, if that is another cluster, or else 0
  */
 public record Lineage(
-    Role role, long historyId, long timeline, long epochOffset, LogId turn, long heir) {
+    Role role,
+    long historyId,
+    long timeline,
+    long epochOffset,
+    LogId turn,
+    long heir,
+    int sourcePartitions) {
   /** Of a cluster that has never followed, and never been fenced. */
-  public static final Lineage FIRST = new Lineage(Role.OPEN, 0, 0, 0, LogId.START, 0);
+  public static final Lineage FIRST = new Lineage(Role.OPEN, 0, 0, 0, LogId.START, 0, 0);
 
-  /** Of a follower that has no state of this timeline yet. */
-  public static Lineage copying(long historyId, long timeline) {
-    return new Lineage(Role.COPYING, historyId, timeline, 0, LogId.START, 0);
+  /** Of a new follower. */
+  public static Lineage copying(long historyId, int sourcePartitions) {
+    return new Lineage(Role.COPYING, historyId, 0, 0, LogId.START, 0, sourcePartitions);
   }
 
   /** What a cluster does with writes. */
@@ -34,11 +41,17 @@ public record Lineage(
     /** It is a follower that has no state of its source yet. */
     COPYING,
     /** It copies them from the owner. */
-    FOLLOWING
+    FOLLOWING,
+    /** It has handed over to a cluster of another layout, and only passes them on. */
+    RELAYING
   }
 
   /** Whether another cluster is the owner. */
   public boolean follows() {
+    return copies() || role == Role.RELAYING;
+  }
+
+  public boolean copies() {
     return role == Role.COPYING || role == Role.FOLLOWING;
   }
 
@@ -56,17 +69,14 @@ public record Lineage(
     return epochOffset == 0 ? ofOwner : new Epoch(Math.max(1, ofOwner.value() + epochOffset));
   }
 
-  public Lineage as(Role other) {
-    return new Lineage(other, historyId, timeline, epochOffset, turn, heir);
+  /** The same place in the history, as a follower of a cluster with so many partitions has it. */
+  public Lineage following(Role other, int partitions) {
+    return new Lineage(other, historyId, timeline, epochOffset, turn, heir, partitions);
   }
 
   /** With this id, unless it names one. */
   public Lineage inHistory(long id) {
-    return new Lineage(role, historyIdOr(id), timeline, epochOffset, turn, heir);
-  }
-
-  public Lineage withoutHeir() {
-    return new Lineage(role, historyId, timeline, epochOffset, turn, 0);
+    return new Lineage(role, historyIdOr(id), timeline, epochOffset, turn, heir, sourcePartitions);
   }
 
   public static Lineage read(DataInput in) throws IOException {
@@ -80,7 +90,8 @@ public record Lineage(
         in.readVLong(),
         in.readZLong(),
         LogId.read(in),
-        in.readLong());
+        in.readLong(),
+        in.readVInt());
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -91,5 +102,6 @@ public record Lineage(
     out.writeZLong(epochOffset);
     turn.write(out);
     out.writeLong(heir);
+    out.writeVInt(sourcePartitions);
   }
 }

@@ -13,6 +13,7 @@ import tessera.store.id.StreamPosition;
 import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.part.SourceShare;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
 import tessera.store.round.SharedState;
@@ -247,11 +248,16 @@ public sealed interface Edit {
   }
 
   /**
-   * In a follower: applies records of its source, in order. A {@link Lead} comes alone.
+   * In a follower: applies records of its source, in order. With a {@link Lead} all are of one
+   * epoch.
    *
-   * @param through the last of them, or a later one if those between need no copy
+   * @param through for each stream the last of them, or a later one if those between need no copy
+   * @param edits records, or else an {@link Adopt} for each stream
    */
-  record Copy(StreamPosition through, List<Edit> edits) implements Edit {
+  record Copy(SourceShare share, List<StreamPosition> through, List<Edit> edits) implements Edit {
+    /** The first seq of a commit that leaves seq and time to another. */
+    public static final long NO_SEQS = 0;
+
     @Override
     public List<Part> parts() {
       return edits.stream().flatMap(edit -> edit.parts().stream()).toList();

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
@@ -28,6 +29,7 @@ import tessera.store.id.SourceOffsets;
 import tessera.store.id.StreamPosition;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.part.SourceShare;
 import tessera.store.round.Attempt;
 import tessera.store.round.Round;
 import tessera.store.round.RoundMark;
@@ -61,7 +63,7 @@ import tessera.store.round.SharedState;
  * ROUND   = 13 round keys:part? trimmedThrough
  * OFFSETS = 22 (log offset leaderEpoch)...
  * TURN    = 23 lineage
- * COPY    = 24 timeline logId (edit | ADOPT)...
+ * COPY    = 24 share (timeline logId)... (edit | ADOPT)...
  * ROUND   = 25 round COPY trimmedThrough                               in a follower
  * ADOPT   = 26 checkpoint:part part...
  * ALIGN   = 15 number seq servedMillis (epoch seqBefore openingSeq)...
@@ -192,7 +194,8 @@ public final class EditCodec {
   }
 
   private static void writeCopy(DataOutput out, Edit.Copy copy) throws IOException {
-    copy.through().write(out);
+    copy.share().write(out);
+    StreamPosition.writeAll(out, copy.through());
     out.writeVInt(copy.edits().size());
     for (Edit edit : copy.edits()) {
       write(out, edit);
@@ -200,14 +203,15 @@ public final class EditCodec {
   }
 
   private static Edit.Copy readCopy(DataInput in) throws IOException {
-    StreamPosition through = StreamPosition.read(in);
+    SourceShare share = SourceShare.read(in);
+    List<StreamPosition> through = StreamPosition.readAll(in);
     List<Edit> edits = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       byte type = in.readByte();
       edits.add(
           type == ADOPT ? new Edit.Adopt(Part.read(in), readParts(in)) : readOriginal(in, type));
     }
-    return new Edit.Copy(through, edits);
+    return new Edit.Copy(share, through, edits);
   }
 
   private static Edit readOriginal(DataInput in, byte type) throws IOException {
@@ -237,6 +241,15 @@ public final class EditCodec {
       case ROUND -> new Edit.Decide(readRound(in), readPart(in), in.readVLong());
       default -> throw new IOException("unknown record type " + type);
     };
+  }
+
+  /** Undoes {@link #toBytes}, for bytes that have been checked. */
+  public static Edit fromBytes(byte[] bytes) {
+    try {
+      return read(new ByteArrayDataInput(bytes));
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
   }
 
   public static byte[] toBytes(Edit edit) {

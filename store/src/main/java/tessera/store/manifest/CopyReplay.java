@@ -5,8 +5,12 @@ import static java.util.stream.Collectors.toMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
+import tessera.index.updates.PatchSet;
 import tessera.store.file.Extent;
 import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
@@ -14,55 +18,79 @@ import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.part.SourceShare;
 import tessera.store.round.Round;
+import tessera.store.segment.ForeignIds;
 import tessera.store.segment.SegmentJournals;
+import tessera.store.segment.StoredSegment;
 
 /**
  * Applies a follower's copies of its source's records, each as the source did. The follower keeps
  * only what belongs to its own log: ids, rounds' numbers, its group and its reclaim point.
+ *
+ * <p>In another layout it keeps the source's segments whole, since later records name positions in
+ * them, and deletes what is not its own as each comes.
  */
-final class CopyReplay implements Replay.Parts {
+final class CopyReplay implements ReplayParts {
   private final LogRecord record;
-  private final Replay.Parts own;
+  private final ReplayParts own;
   private final Function<Part, Extent> places;
+  private final Edit.Copy copy;
+  private final SourceShare share;
 
-  private CopyReplay(LogRecord record, Replay.Parts own, Function<Part, Extent> places) {
+  private CopyReplay(
+      LogRecord record, ReplayParts own, Function<Part, Extent> places, Edit.Copy copy) {
     this.record = record;
     this.own = own;
     this.places = places;
+    this.copy = copy;
+    this.share = copy.share();
   }
 
   /** The state with any copies applied that this record brings or publishes. */
-  static Manifest applyCopies(Manifest before, LogRecord record, Replay.Parts parts) {
-    var inRecord = new CopyReplay(record, parts, part -> parts.locate(record, part));
+  static Manifest applyCopies(Manifest before, LogRecord record, ReplayParts parts) {
     Prepared held = before.prepared();
     return switch (record.edit()) {
-      case Edit.Copy copy -> inRecord.apply(before, copy);
-      case Edit.DecideCopy decided -> inRecord.apply(before, decided.copy());
+      case Edit.Copy copy ->
+          new CopyReplay(record, parts, part -> parts.locate(record, part), copy).apply(before);
+      case Edit.DecideCopy decided ->
+          new CopyReplay(record, parts, part -> parts.locate(record, part), decided.copy())
+              .apply(before);
       case Edit.Publish(Round round, _, _) when round.isCopy() -> {
         if (held == null || !held.attempt().equals(round.attempt())) {
           throw new IllegalStateException("record " + record.id() + " publishes no prepared copy");
         }
-        yield new CopyReplay(record, parts, held::locate)
-            .apply(before.withoutPrepared(), (Edit.Copy) held.readEdit());
+        yield new CopyReplay(record, parts, held::locate, (Edit.Copy) held.readEdit())
+            .apply(before.withoutPrepared());
       }
       default -> before;
     };
   }
 
-  private Manifest apply(Manifest before, Edit.Copy copy) {
-    LogId source = copy.through().after();
+  private Manifest apply(Manifest before) {
+    LogId source = copy.through().getFirst().after();
     Manifest state = before;
-    for (Edit edit : copy.edits()) {
-      state =
-          edit instanceof Edit.Adopt image
-              ? adopt(state, image)
-              : Replay.applyCopy(numberedFor(edit, state), record, edit, source, this);
+    long firstSeq = before.seq() + 1;
+    for (int index = 0; index < copy.edits().size(); index++) {
+      Edit edit = copy.edits().get(index);
+      if (edit instanceof Edit.Adopt adopt) {
+        state = index == 0 ? replace(state, read(adopt, index)) : join(state, read(adopt, index));
+        firstSeq = state.seq() + 1;
+      } else {
+        state =
+            Replay.applyCopy(numberedFor(edit, state), record, withSeqs(edit, state), source, this);
+      }
+    }
+    EpochHistory history = state.history();
+    if (share.sourcePartitions() == 1 && share.group().isPartitioned()) {
+      history = history.withRoundsIn(history.lastEpoch(), firstSeq);
     }
     LogState log = state.log();
-    return state.with(
+    return new Manifest(
         log.withRounds(before.round(), before.log().untrimmed())
-            .withFollowing(log.following().at(copy.through())));
+            .withFollowing(history, log.following().at(copy.through())),
+        state.settings(),
+        share.hasEqualLayout() ? state.index() : state.index().withoutChangesThrough(state.seq()));
   }
 
   private static Manifest numberedFor(Edit edit, Manifest state) {
@@ -75,19 +103,53 @@ final class CopyReplay implements Replay.Parts {
     return state.with(state.log().withRounds(round, List.of()));
   }
 
-  /** No earlier state stays readable, since the source may have given its writes up. */
-  private Manifest adopt(Manifest before, Edit.Adopt adopt) {
+  private static Edit withSeqs(Edit edit, Manifest state) {
+    return edit instanceof Edit.Commit commit && commit.firstSeq() == Edit.Copy.NO_SEQS
+        ? new Edit.Commit(
+            state.seq() + 1,
+            state.seq(),
+            state.servedMillis(),
+            commit.segments(),
+            commit.keys(),
+            commit.removals(),
+            commit.patchings())
+        : edit;
+  }
+
+  /** One stream's image, with this group's names and listings. */
+  private Manifest read(Edit.Adopt adopt, int stream) {
     Map<PartId, Part> files = adopt.files().stream().collect(toMap(Part::id, part -> part));
+    UnaryOperator<Part> fileOf =
+        part -> {
+          Part file = files.get(share.rename(stream, part.id()));
+          if (file == null) {
+            throw new CorruptDataException(part.id().name(), "the image came without it");
+          }
+          return file;
+        };
     Manifest image =
         own.images()
             .read(
                 places.apply(adopt.checkpoint()),
-                part -> places.apply(fileOf(part, files)),
-                part -> pristine(own.loadedJournals(fileOf(part, files))),
-                new LostParts(
-                    part ->
-                        own.lostParts().has(part)
-                            || (part.kind() == PartId.Kind.KEYS && !files.containsKey(part))));
+                part -> places.apply(fileOf.apply(part)),
+                part -> pristine(own.loadedJournals(fileOf.apply(part))),
+                new LostParts(part -> !share.takes(stream, part.kind())));
+    return image.withSegments(
+        ownShares(image.segments(), stream), ownShares(image.versions(), stream));
+  }
+
+  private List<StoredSegment> ownShares(List<StoredSegment> family, int stream) {
+    return family.stream()
+        .map(
+            each ->
+                new StoredSegment(
+                    share.rename(stream, each.part()), each.extent(), each.live(), each.editions()))
+        .map(this::ownShare)
+        .toList();
+  }
+
+  /** No earlier state stays readable, since the source may have given its writes up. */
+  private Manifest replace(Manifest before, Manifest image) {
     FollowState theirs = image.log().following();
     Lineage lineage = theirs.lineage().inHistory(before.lineage().historyId());
     long retiredBytes = before.parts().stream().mapToLong(each -> each.part().lengthBytes()).sum();
@@ -97,17 +159,16 @@ final class CopyReplay implements Replay.Parts {
             .inLog(
                 before.log(),
                 before.turnoverBytes() + retiredBytes,
-                new Edit.Reclaim(record.id().position(), image.seq()))
-            .withFollowing(before.log().following().copying(lineage, theirs.fence()));
-    return image.with(log);
+                new Edit.Reclaim(record.id().position(), image.seq()));
+    return image.with(
+        log.withFollowing(
+            log.history(), before.log().following().copying(lineage, theirs.fence())));
   }
 
-  private static Part fileOf(Part part, Map<PartId, Part> files) {
-    Part file = files.get(part.id());
-    if (file == null) {
-      throw new CorruptDataException(part.id().name(), "the image came without it");
-    }
-    return file;
+  private static Manifest join(Manifest state, Manifest image) {
+    return state.withSegments(
+        Stream.concat(state.segments().stream(), image.segments().stream()).toList(),
+        Stream.concat(state.versions().stream(), image.versions().stream()).toList());
   }
 
   /** A merge's late changes may be later than the image. */
@@ -115,6 +176,28 @@ final class CopyReplay implements Replay.Parts {
     return loaded != null && loaded.rounds() == 0 && loaded.ahead().sizeBytes() == 0
         ? loaded
         : null;
+  }
+
+  @Override
+  public StoredSegment ownShare(StoredSegment whole) {
+    if (share.isSplit()) {
+      return whole.delete(ForeignIds.positionsIn(whole, share.group()));
+    }
+    return share.repeatsSharedRows(whole.id())
+        ? whole.delete(ForeignIds.sharedPositionsIn(whole))
+        : whole;
+  }
+
+  @Override
+  public int[] ownPositions(StoredSegment segment, int[] positions) {
+    return share.hasEqualLayout()
+        ? positions
+        : IntStream.of(positions).filter(segment.live()::isLive).toArray();
+  }
+
+  @Override
+  public PatchSet ownPatches(StoredSegment segment, PatchSet patches) {
+    return share.hasEqualLayout() ? patches : patches.only(segment.live()::isLive);
   }
 
   @Override

@@ -140,10 +140,14 @@ public record EpochHistory(
   }
 
   EpochHistory with(Round round) {
-    if (round.epoch().equals(lastRoundEpoch())) {
+    return withRoundsIn(round.epoch(), round.firstSeq());
+  }
+
+  EpochHistory withRoundsIn(Epoch epoch, long firstSeq) {
+    if (epoch.equals(lastRoundEpoch())) {
       return this;
     }
-    RoundTerm term = new RoundTerm(round.epoch(), round.firstSeq());
+    RoundTerm term = new RoundTerm(epoch, firstSeq);
     return new EpochHistory(
         terms, ancestors, Stream.concat(roundTerms.stream(), Stream.of(term)).toList(), ownTerms);
   }

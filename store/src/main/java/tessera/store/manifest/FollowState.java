@@ -1,9 +1,9 @@
 package tessera.store.manifest;
 
 import java.io.IOException;
+import java.util.List;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
-import org.jspecify.annotations.Nullable;
 import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.StreamPosition;
@@ -12,63 +12,78 @@ import tessera.store.log.LogRecord;
 /**
  * What one group's log knows of the other cluster in its history.
  *
- * @param copied in a follower, the last of the source's records that it has applied. With none it
+ * @param copied in a follower, the last record of each stream that it has applied. With none it
  *     needs an image.
  * @param fence this group's record of the last fence, in the log of the cluster that was fenced
  * @param beforeTake in an owner, the record of its own before its timeline's first
+ * @param isInDoubt whether a follower has had a forced recovery since it copied the fence. That may
+ *     have lost its {@code TAKE}, and writes after it.
  */
 public record FollowState(
-    Lineage lineage, @Nullable StreamPosition copied, LogId fence, LogId beforeTake) {
+    Lineage lineage,
+    List<StreamPosition> copied,
+    LogId fence,
+    LogId beforeTake,
+    boolean isInDoubt) {
   public static final FollowState NONE =
-      new FollowState(Lineage.FIRST, null, LogId.START, LogId.START);
+      new FollowState(Lineage.FIRST, List.of(), LogId.START, LogId.START, false);
 
   /** After a change of role in this cluster's own record. */
   FollowState turnedTo(Lineage next, LogRecord record) {
     return switch (next.role()) {
       case OPEN ->
-          new FollowState(next, null, fence, lineage.follows() ? record.previous() : beforeTake);
-      case FENCED -> new FollowState(next, null, record.id(), beforeTake);
-      case COPYING -> new FollowState(next, null, LogId.START, LogId.START);
+          new FollowState(
+              next, List.of(), fence, lineage.follows() ? record.previous() : beforeTake, false);
+      case FENCED -> new FollowState(next, List.of(), record.id(), beforeTake, false);
+      case COPYING, RELAYING -> new FollowState(next, List.of(), LogId.START, LogId.START, false);
       case FOLLOWING ->
-          new FollowState(next, new StreamPosition(lineage.timeline(), fence), fence, LogId.START);
+          new FollowState(
+              next,
+              List.of(new StreamPosition(lineage.timeline(), fence)),
+              fence,
+              LogId.START,
+              false);
     };
   }
 
   /** After a change of role in this record of the owner's. */
   FollowState copying(Lineage ofOwner, LogId record) {
     return new FollowState(
-        ofOwner.as(Lineage.Role.FOLLOWING),
+        ofOwner.following(Lineage.Role.FOLLOWING, lineage.sourcePartitions()),
         copied,
         ofOwner.takesWrites() ? fence : record,
-        LogId.START);
+        LogId.START,
+        false);
   }
 
-  FollowState at(StreamPosition position) {
-    return new FollowState(lineage, position, fence, beforeTake);
+  FollowState at(List<StreamPosition> positions) {
+    return new FollowState(lineage, positions, fence, beforeTake, isInDoubt);
   }
 
-  /**
-   * A forced recovery may have lost the {@code TAKE} of this very fence, and the writes after it.
-   */
-  FollowState withoutFence() {
-    return new FollowState(lineage.withoutHeir(), copied, fence, beforeTake);
+  FollowState inDoubt() {
+    return new FollowState(lineage, copied, fence, beforeTake, lineage.heir() != 0);
+  }
+
+  /** Of a new cluster, whose history is its own. */
+  static FollowState alone(long epochOffset) {
+    var lineage = new Lineage(Lineage.Role.OPEN, 0, 0, epochOffset, LogId.START, 0, 0);
+    return new FollowState(lineage, List.of(), LogId.START, LogId.START, false);
   }
 
   public static FollowState read(DataInput in) throws IOException {
     return new FollowState(
         Lineage.read(in),
-        in.readByte() == 0 ? null : StreamPosition.read(in),
+        StreamPosition.readAll(in),
         LogId.read(in),
-        LogId.read(in));
+        LogId.read(in),
+        in.readByte() != 0);
   }
 
   public void write(DataOutput out) throws IOException {
     lineage.write(out);
-    out.writeByte((byte) (copied == null ? 0 : 1));
-    if (copied != null) {
-      copied.write(out);
-    }
+    StreamPosition.writeAll(out, copied);
     fence.write(out);
     beforeTake.write(out);
+    out.writeByte((byte) (isInDoubt ? 1 : 0));
   }
 }

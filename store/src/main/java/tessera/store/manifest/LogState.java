@@ -90,14 +90,14 @@ public record LogState(
         following);
   }
 
-  LogState withFollowing(FollowState other) {
+  LogState withFollowing(EpochHistory copiedHistory, FollowState other) {
     return new LogState(
         id,
         seq,
         turnoverBytes,
         servedMillis,
         reclaimed,
-        history,
+        copiedHistory,
         group,
         keyRuns,
         round,

@@ -39,7 +39,7 @@ public final class LogTail {
   /** Each refusal starts it anew, so a batch that can never fit causes no endless rewriting. */
   private static final Duration TIDY_AFTER_REFUSAL = Duration.ofSeconds(10);
 
-  private static final long PARTS_PER_RANGE = 1_000_000_000_000L;
+  private static final long PARTS_PER_RANGE = 100_000_000_000L;
 
   private final StoreContext context;
   private final ManifestLog manifestLog;

@@ -158,6 +158,13 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
     return new Manifest(other, settings, index);
   }
 
+  Manifest withSegments(List<StoredSegment> listings, List<StoredSegment> rows) {
+    return new Manifest(
+        log,
+        settings,
+        new IndexState(listings, rows, deletesKeptFromMillis(), changes(), prepared()));
+  }
+
   Manifest withoutPrepared() {
     return new Manifest(log, settings, index.withoutPrepared());
   }

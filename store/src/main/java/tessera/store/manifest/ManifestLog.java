@@ -31,7 +31,7 @@ public final class ManifestLog {
   private final BlobStore blobs;
   private final ImageReader images;
   private final Consumer<Manifest> publish;
-  private final Replay.Parts parts = new LocalParts();
+  private final ReplayParts parts = new LocalParts();
   private final Deque<Step> staged = new ArrayDeque<>();
   private volatile Manifest committed;
   private long stagedBytes;
@@ -279,7 +279,7 @@ public final class ManifestLog {
     }
   }
 
-  private final class LocalParts implements Replay.Parts {
+  private final class LocalParts implements ReplayParts {
     @Override
     public Extent locate(LogRecord record, Part part) {
       return part.inline() ? log.locate(record, part) : blobs.locate(part.blob());

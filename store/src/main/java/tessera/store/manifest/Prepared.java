@@ -1,9 +1,6 @@
 package tessera.store.manifest;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
-import org.apache.lucene.store.ByteArrayDataInput;
 import tessera.index.io.CorruptDataException;
 import tessera.store.file.Checksums;
 import tessera.store.file.Extent;
@@ -35,10 +32,6 @@ public record Prepared(Edit.Prepare edit, List<StoredPart> parts) {
     if (Checksums.of(bytes, bytes.length) != part.checksum()) {
       throw new CorruptDataException(part.id().name(), "wrong checksum");
     }
-    try {
-      return EditCodec.read(new ByteArrayDataInput(bytes));
-    } catch (IOException malformed) {
-      throw new UncheckedIOException(malformed);
-    }
+    return EditCodec.fromBytes(bytes);
   }
 }

@@ -51,27 +51,9 @@ public final class Replay {
   private static final Comparator<StoredSegment> LARGEST_FIRST =
       Comparator.comparingInt(segment -> -segment.live().segment().size());
 
-  /** Finds the parts that a record introduces. */
-  public interface Parts {
-    Extent locate(LogRecord record, Part part);
-
-    @Nullable SegmentJournals loadedJournals(Part part);
-
-    default LostParts lostParts() {
-      return LostParts.NONE;
-    }
-
-    ImageReader images();
-
-    /** The index with this round's {@code PREPARE} applied, if its journals have that already. */
-    default @Nullable IndexState appliedEarly(long round) {
-      return null;
-    }
-  }
-
   private final LogRecord record;
   private final Edit edit;
-  private final Parts parts;
+  private final ReplayParts parts;
 
   /** The record of a source that the edit is from, or the last of those that came with it. */
   private final @Nullable LogId source;
@@ -96,7 +78,7 @@ public final class Replay {
   private @Nullable Prepared prepared;
 
   private Replay(
-      Manifest before, LogRecord record, Edit edit, @Nullable LogId source, Parts parts) {
+      Manifest before, LogRecord record, Edit edit, @Nullable LogId source, ReplayParts parts) {
     this.record = record;
     this.edit = edit;
     this.source = source;
@@ -121,7 +103,7 @@ public final class Replay {
     prepared = before.prepared();
   }
 
-  public static Manifest apply(Manifest before, LogRecord record, Parts parts) {
+  public static Manifest apply(Manifest before, LogRecord record, ReplayParts parts) {
     if (!record.previous().equals(before.id())) {
       throw new IllegalStateException("record " + record.id() + " does not follow " + before.id());
     }
@@ -130,7 +112,7 @@ public final class Replay {
   }
 
   /** The state after all the later records of a log, committed or not. */
-  public static Manifest applyRest(Manifest before, Log log, Parts parts) {
+  public static Manifest applyRest(Manifest before, Log log, ReplayParts parts) {
     Manifest state = before;
     while (log.last().position().isAfter(state.position())) {
       state = apply(state, log.read(state.position().next()), parts);
@@ -139,13 +121,13 @@ public final class Replay {
   }
 
   /** Applies a record that is not the next in the log, and so keeps the manifest's id. */
-  public static Manifest applyInPlace(Manifest before, LogRecord record, Parts parts) {
+  public static Manifest applyInPlace(Manifest before, LogRecord record, ReplayParts parts) {
     Manifest copied = CopyReplay.applyCopies(before, record, parts);
     return new Replay(copied, record, record.edit(), null, parts).run(before.id());
   }
 
   static Manifest applyCopy(
-      Manifest before, LogRecord record, Edit edit, LogId source, Parts parts) {
+      Manifest before, LogRecord record, Edit edit, LogId source, ReplayParts parts) {
     return new Replay(before, record, edit, source, parts).run(before.id());
   }
 
@@ -157,6 +139,7 @@ public final class Replay {
       case Edit.Configure configure -> configure(configure);
       case Edit.Lead lead -> lead(lead);
       case Edit.Ancestors(List<Long> clusterIds) -> {
+        standAlone(history.lastEpoch().leapLackedBy(record.id().epoch()));
         history = history.descendingFrom(clusterIds);
         seq++;
         if (!clusterIds.isEmpty()) {
@@ -288,6 +271,7 @@ public final class Replay {
     history = history.alignedTo(state);
     advanceTo(state.seq(), state.servedMillis());
     keep(changes.forgetting(seq));
+    standAlone(0);
     noteLostKeys();
   }
 
@@ -342,10 +326,17 @@ public final class Replay {
 
   private void turn(Lineage next) {
     history = history.shared();
+    if (edit instanceof Edit.Turn && source == null && next.takesWrites()) {
+      // One partition has no rounds, though its source may have had.
+      history =
+          history.withRoundsAfresh(
+              new LogId(history.lastEpoch(), record.id().position()), seq, List.of());
+    }
     Epoch epoch = next.tokenEpoch(next.turn().epoch());
     if (next.takesWrites() && epoch.isAfter(history.lastEpoch())) {
-      var start = new LogId(epoch, record.id().position());
-      history = history.with(new EpochHistory.Term(start, seq, SeqJump.NONE));
+      boolean jumps =
+          edit instanceof Edit.Turn && SeqJump.isForcedBetween(history.lastEpoch(), epoch);
+      open(epoch, new Edit.Lead(jumps ? SeqJump.BY_EPOCH : SeqJump.NONE));
     }
     following = source == null ? following.turnedTo(next, record) : following.copying(next, source);
   }
@@ -382,7 +373,8 @@ public final class Replay {
   private void applyChanges(Edit.Commit commit) {
     for (Part part : commit.segments()) {
       if (part.id().kind().isSegment() && !isLost(part)) {
-        segmentsOf(part.id().kind()).add(openSegment(part, parts.loadedJournals(part)));
+        segmentsOf(part.id().kind())
+            .add(parts.ownShare(openSegment(part, parts.loadedJournals(part))));
       }
     }
     addKeys(commit.keys());
@@ -393,11 +385,15 @@ public final class Replay {
             .toList();
     for (Edit.Removal removal : commit.removals()) {
       if (!parts.lostParts().has(removal.segment())) {
-        change(removal.segment(), segment -> segment.delete(removal.positions()));
+        change(
+            removal.segment(),
+            segment -> segment.delete(parts.ownPositions(segment, removal.positions())));
       }
     }
     for (Edit.Patching patching : patchings) {
-      change(patching.segment(), segment -> segment.patch(patching.patches()));
+      change(
+          patching.segment(),
+          segment -> segment.patch(parts.ownPatches(segment, patching.patches())));
     }
   }
 
@@ -494,11 +490,22 @@ public final class Replay {
     if (source == null) {
       history = history.withOwn(record.id());
       if (following.lineage().follows()) {
-        following = lead.jump() == SeqJump.NONE ? following : following.withoutFence();
+        following = lead.jump() == SeqJump.NONE ? following : following.inDoubt();
         return;
       }
     }
-    Epoch epoch = following.lineage().tokenEpoch((source == null ? record.id() : source).epoch());
+    open(following.lineage().tokenEpoch((source == null ? record.id() : source).epoch()), lead);
+  }
+
+  /** A new cluster shares its history with no other, whatever the log that it began with did. */
+  private void standAlone(long epochOffset) {
+    if (!following.equals(FollowState.NONE)) {
+      following = FollowState.alone(epochOffset);
+      open(following.lineage().tokenEpoch(record.id().epoch()), new Edit.Lead(SeqJump.NONE));
+    }
+  }
+
+  private void open(Epoch epoch, Edit.Lead lead) {
     SeqJump jump = lead.jump() == SeqJump.BY_ROUND ? SeqJump.NONE : lead.jump();
     EpochHistory.Term term =
         new EpochHistory.Term(new LogId(epoch, record.id().position()), seq, jump);
@@ -538,7 +545,7 @@ public final class Replay {
     if (output.editions() == null) {
       cacheOf(output).inherit(inputs.stream().map(Replay::cacheOf).toList());
     }
-    return output.delete(due.deleted()).patch(due.patches());
+    return parts.ownShare(output.delete(due.deleted()).patch(due.patches()));
   }
 
   private static SegmentCache cacheOf(StoredSegment stored) {

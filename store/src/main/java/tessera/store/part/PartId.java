@@ -15,6 +15,11 @@ public record PartId(Kind kind, Epoch epoch, long number) {
       Pattern.compile(
           "(segment|versions|keys|changes|prepared|ids|image)-([0-9]{1,18})-([0-9]{1,18})");
 
+  /** The rest of a number says from which of its source's groups a follower took the part. */
+  private static final long NUMBERS_PER_ORIGIN = 1_000_000_000_000_000L;
+
+  public static final long MOST_ORIGINS = 999;
+
   /** What a part holds. */
   public enum Kind {
     SEGMENT,
@@ -78,6 +83,22 @@ public record PartId(Kind kind, Epoch epoch, long number) {
         });
     out.writeVLong(epoch.value());
     out.writeVLong(number);
+  }
+
+  /** See {@link SourceShare#rename}. It is 0 for a part that was never renamed. */
+  public long origin() {
+    return number / NUMBERS_PER_ORIGIN;
+  }
+
+  public PartId withOrigin(long origin) {
+    return new PartId(kind, epoch, origin * NUMBERS_PER_ORIGIN + number % NUMBERS_PER_ORIGIN);
+  }
+
+  /** In a follower, whose own images have the same names as its source's. */
+  public PartId asCopied() {
+    return kind == Kind.IMAGE
+        ? new PartId(Kind.PREPARED, epoch, NUMBERS_PER_ORIGIN / 2 + number)
+        : this;
   }
 
   /** The name of its blob and of its file. */

@@ -491,13 +491,15 @@ public final class SnapshotRegistry implements Snapshots {
     }
     requireUnreclaimed(seq);
     // One group may have skipped snapshots that the others have brought to a new cluster.
+    // So may a follower those of its source.
     boolean mayBeSkipped =
         group.get().isPartitioned() && ancestors().stream().anyMatch(each -> seq <= each.lastSeq());
     if (latest == null
         || oldest == null
         || seq < oldest.getKey()
         || seq <= evictedSeq
-        || mayBeSkipped) {
+        || mayBeSkipped
+        || latest.manifest().history().ownTerms() != null) {
       return TOO_STALE.because("this node does not have snapshot " + seq + "; another may");
     }
     Lineage lineage = latest.manifest().lineage();

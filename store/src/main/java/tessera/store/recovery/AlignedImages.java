@@ -10,6 +10,7 @@ import tessera.store.log.LogRecord;
 import tessera.store.manifest.ImageReader;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Replay;
+import tessera.store.manifest.ReplayParts;
 import tessera.store.part.Part;
 import tessera.store.round.Alignment;
 import tessera.store.round.Round;
@@ -20,7 +21,7 @@ import tessera.store.segment.SegmentJournals;
  * Brings the images of a best-effort backup to one round, by the records that would bring their
  * groups there in a new cluster.
  */
-final class AlignedImages implements Replay.Parts {
+final class AlignedImages implements ReplayParts {
   private final Alignment alignment;
   private final SharedState shared;
 

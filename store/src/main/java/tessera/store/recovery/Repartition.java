@@ -165,10 +165,9 @@ public final class Repartition {
       boolean isTaken =
           switch (kind) {
             // An open round is dropped, but its image cannot be read without its parts.
-            case IMAGE, PREPARED -> true;
+            case IMAGE, PREPARED, CHANGES -> true;
             case KEYS -> group.ordersWrites() && partition == GroupId.NO_PARTITION;
             case SEGMENT, VERSIONS, IDS -> group.holdsListings();
-            case CHANGES -> false;
           };
       if (isTaken) {
         taken.put(blob.name(), new PartId(kind, epoch, ++partsNamed));

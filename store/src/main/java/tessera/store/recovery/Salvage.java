@@ -21,6 +21,7 @@ import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
 import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Replay;
+import tessera.store.manifest.ReplayParts;
 import tessera.store.part.Blob;
 import tessera.store.part.Part;
 import tessera.store.segment.SegmentJournals;
@@ -29,7 +30,7 @@ import tessera.store.segment.SegmentJournals;
  * What a checkpoint and all of its log add up to, less some lost parts. No other node has that
  * state, so it begins a history of its own: no earlier record or token is part of it.
  */
-public final class Salvage implements Replay.Parts {
+public final class Salvage implements ReplayParts {
   private final Log log;
   private final Function<Blob, Extent> files;
   private final LostParts lostParts;

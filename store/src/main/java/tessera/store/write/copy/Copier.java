@@ -1,45 +1,46 @@
 package tessera.store.write.copy;
 
 import java.util.List;
+import java.util.Optional;
 import tessera.index.io.CorruptDataException;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.follow.SourceStream;
 import tessera.store.id.GroupId;
-import tessera.store.log.Edit;
-import tessera.store.log.LogRecord;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.LogTail;
 import tessera.store.part.Blob;
+import tessera.store.part.SourceShare;
 
 /** Logs one group's copies, for as long as its cluster follows and its leader's epoch lasts. */
 public abstract sealed class Copier permits OrderingCopier, PartitionCopier {
   final StoreContext context;
   final LogTail tail;
-  final CopyQueue queue;
+  final CopyQueues queues;
   private boolean isDue;
   private boolean closed;
 
   Copier(StoreContext context, LogTail tail, BlobStore blobs, GroupId group) {
     this.context = context;
     this.tail = tail;
-    this.queue = new CopyQueue(tail, blobs, group, this::advanceSoon);
+    var share = new SourceShare(group, tail.staged().lineage().sourcePartitions());
+    this.queues = new CopyQueues(tail, blobs, share, this::advanceSoon);
   }
 
   /** Logs and starts whatever is due. */
   abstract void step();
 
   public List<SourceStream> streams() {
-    return List.of(queue);
+    return List.copyOf(queues.all());
   }
 
   public List<Blob> offers() {
-    return queue.offers();
+    return queues.offers();
   }
 
   public void approve(Blob offer) {
-    queue.approve(offer);
+    queues.all().forEach(queue -> queue.approve(offer));
   }
 
   public void advance() {
@@ -55,41 +56,46 @@ public abstract sealed class Copier permits OrderingCopier, PartitionCopier {
     }
   }
 
-  /** An idle source still logs, and would in time drop the record at which this log last stood. */
   public void tick() {
-    queue.tick();
-    if (tail.isSound() && tail.staged().prepared() == null && !tail.isFull()) {
-      try {
-        queue.progress().ifPresent(this::log);
-      } catch (DiskFullException full) {
-        // The next tick tries again.
-      }
-    }
+    queues.tick();
   }
 
   public void close() {
     closed = true;
-    queue.breakOff();
+    breakOff();
   }
 
-  /** Logs, one by one, the records at the head of the queue that belong to no round. */
+  /** Logs, one by one, the records that belong to no round. */
   void logBetweenRounds() {
-    while (tail.isSound() && tail.staged().prepared() == null && !tail.isFull()) {
-      LogRecord first = queue.all().findFirst().orElse(null);
-      if (first == null || first.edit() instanceof Edit.OfRound || !queue.isReady(first)) {
-        return;
+    while (mayLog()) {
+      Optional<Parcel> next = queues.betweenRounds();
+      if (next.isEmpty()) {
+        break;
       }
-      try {
-        log(queue.parcelOf(List.of(first)));
-      } catch (RecordTooLargeException byItsHeader) {
-        queue.breakOff();
-      }
+      log(next.get());
     }
   }
 
+  boolean mayLog() {
+    return tail.isSound() && tail.staged().prepared() == null && !tail.isFull();
+  }
+
   void log(Parcel parcel) {
-    tail.append(parcel.copy(), parcel.inlineParts());
-    queue.onApplied();
+    try {
+      tail.append(parcel.copy(), parcel.inlineParts());
+      onApplied();
+    } catch (RecordTooLargeException tooLarge) {
+      breakOff();
+    }
+  }
+
+  void onApplied() {
+    queues.all().forEach(CopyQueue::onApplied);
+  }
+
+  /** Only images can now bring it on. */
+  void breakOff() {
+    queues.all().forEach(CopyQueue::breakOff);
   }
 
   private void advanceSoon() {

@@ -1,10 +1,10 @@
 package tessera.store.write.copy;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -17,6 +17,7 @@ import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.checkpoint.Image;
 import tessera.store.follow.SourceStream;
 import tessera.store.id.GroupId;
+import tessera.store.id.Lineage;
 import tessera.store.id.StreamPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
@@ -25,6 +26,8 @@ import tessera.store.manifest.Manifest;
 import tessera.store.part.Blob;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
+import tessera.store.part.SourceShare;
+import tessera.store.round.RoundMark;
 import tessera.store.segment.CatchUpRound;
 
 /** The records or the image that have come from one group of the source, until they are logged. */
@@ -34,14 +37,12 @@ final class CopyQueue implements SourceStream {
   private static final long FULL_BYTES = 32 << 20;
   private static final int FULL_RECORDS = 4096;
 
-  /** Above the number of any part that a leader makes. */
-  private static final long CHECKPOINT_NUMBERS = 1L << 59;
-
   private final LogTail tail;
   private final BlobStore blobs;
-  private final GroupId group;
+  private final SourceShare share;
+  private final int stream;
   private final Runnable onNews;
-  private final Deque<LogRecord> records = new ArrayDeque<>();
+  private final Deque<Copied> records = new ArrayDeque<>();
 
   /** The files that a commit set has, so that a record which names them will not wait. */
   private final Set<Blob> approved = new HashSet<>();
@@ -49,23 +50,30 @@ final class CopyQueue implements SourceStream {
   private long bytes;
   private List<Blob> expected = List.of();
 
+  /** It waits for the end of its round. */
+  private @Nullable LogRecord prepare;
+
+  /** Where the log stood when the queue last looked. */
+  private @Nullable StreamPosition applied;
+
   /** Where the stream goes on, unless it is broken. */
   private @Nullable StreamPosition next;
 
   private @Nullable ImageOf wantedImage;
   private @Nullable Image image;
 
-  CopyQueue(LogTail tail, BlobStore blobs, GroupId group, Runnable onNews) {
+  CopyQueue(LogTail tail, BlobStore blobs, SourceShare share, int stream, Runnable onNews) {
     this.tail = tail;
     this.blobs = blobs;
-    this.group = group;
+    this.share = share;
+    this.stream = stream;
     this.onNews = onNews;
     restart();
   }
 
   @Override
   public GroupId source() {
-    return group;
+    return share.sources().get(stream);
   }
 
   @Override
@@ -82,47 +90,62 @@ final class CopyQueue implements SourceStream {
       return;
     }
     for (LogRecord record : arrived) {
-      if (next == null || !add(next, record)) {
+      if (next == null || !follows(next, record)) {
         break;
       }
+      next = new StreamPosition(timeline(), record.id());
+      add(record);
     }
     onNews.run();
   }
 
-  /** A timeline's first record follows one that no other cluster knows. */
-  private boolean add(StreamPosition position, LogRecord record) {
-    if (position.timeline() == timeline() && !record.previous().equals(position.after())) {
-      return false;
-    }
-    next = new StreamPosition(timeline(), record.id());
+  /**
+   * A timeline's first record follows one that no other cluster knows. Its end is for the owner to
+   * tell, once it has recorded that.
+   */
+  private boolean follows(StreamPosition position, LogRecord record) {
+    return (position.timeline() < timeline() || record.previous().equals(position.after()))
+        && !isRelease(record.edit());
+  }
+
+  private void add(LogRecord record) {
     switch (record.edit()) {
       case Edit.Align _, Edit.Ancestors _, Edit.Copy _, Edit.DecideCopy _ -> breakOff();
-      case Edit.Group _, Edit.Reclaim _ -> {}
-      case Edit.Lead _ when !group.ordersWrites() -> {}
-      case Edit.Merge merge when !group.ordersWrites() && !merge.kind().isSegment() -> {}
+      case Edit.Configure _ when source().isPartitioned() -> breakOff();
+      case Edit.Prepare _ -> prepare = record;
+      case Edit skipped when Translator.skips(share, stream, skipped) -> {}
       default -> {
-        if (record.edit() instanceof Edit.Prepare && endsWithAPrepare()) {
-          bytes -= records.removeLast().bytes().length;
-        }
-        records.add(record);
-        bytes += record.bytes().length;
+        boolean appliesPrepared =
+            record.edit() instanceof Edit.Publish publish && publish.appliesPrepared();
+        records.add(
+            Translator.translate(
+                share, stream, tail.staged().lineage(), appliesPrepared ? prepare : null, record));
+        bytes += records.getLast().bytes();
+        prepare = null;
       }
     }
-    return true;
   }
 
   @Override
   public void copy(Image arrived) {
-    if (wantedImage != null && image == null && !isBehindTheLog(arrived)) {
-      image = arrived;
-      onNews.run();
+    if (wantedImage == null || image != null || isBehindTheLog(arrived)) {
+      return;
     }
+    if (arrived.blobs().stream()
+        .anyMatch(blob -> share.rename(stream, idOf(blob)).origin() > PartId.MOST_ORIGINS)) {
+      LOG.error(
+          "The source's segments have been joined too often for this layout; re-index it, or restore a backup");
+      return;
+    }
+    image = arrived;
+    onNews.run();
   }
 
-  /** It may come from a node that lags. Only the ordering group chooses the round. */
+  /** It may come from a node that lags. Any other image is of the round that this one chose. */
   private boolean isBehindTheLog(Image arrived) {
     StreamPosition copied = copied();
-    return group.ordersWrites()
+    return share.group().ordersWrites()
+        && stream == 0
         && copied != null
         && copied.timeline() == timeline()
         && arrived.at().compareTo(copied.after()) < 0;
@@ -152,20 +175,15 @@ final class CopyQueue implements SourceStream {
   }
 
   @Override
-  public void expect(List<Blob> offers) {
-    expected = List.copyOf(offers);
+  public List<Blob> expect(List<Blob> offers) {
+    expected = offers.stream().filter(this::takes).toList();
+    return expected;
   }
 
-  /** An image's checkpoint is named by its record, as this log's own are. */
   @Override
   public Blob local(Blob ofSource) {
-    PartId id = PartId.parse(ofSource.name()).orElseThrow();
-    return id.kind() == PartId.Kind.IMAGE
-        ? new Blob(
-            new PartId(PartId.Kind.PREPARED, id.epoch(), CHECKPOINT_NUMBERS + id.number()).name(),
-            ofSource.lengthBytes(),
-            ofSource.checksum())
-        : ofSource;
+    PartId own = share.rename(stream, idOf(ofSource).asCopied());
+    return new Blob(own.name(), ofSource.lengthBytes(), ofSource.checksum());
   }
 
   @Override
@@ -189,10 +207,9 @@ final class CopyQueue implements SourceStream {
     }
   }
 
-  void tick() {
-    List<Blob> offers = offers();
-    offers.forEach(blobs::renew);
-    approved.retainAll(Set.copyOf(offers));
+  /** Takes the offers of all streams. */
+  void keepApproved(Set<Blob> offers) {
+    approved.retainAll(offers);
   }
 
   /** Whether it asks for nothing, and only an image can help. */
@@ -204,32 +221,27 @@ final class CopyQueue implements SourceStream {
     return wantedImage != null;
   }
 
-  /** A round's two records always fit. */
   boolean isFull() {
-    return records.size() >= FULL_RECORDS || (bytes >= FULL_BYTES && !endsWithAPrepare());
+    return records.size() >= FULL_RECORDS || bytes >= FULL_BYTES;
   }
 
-  int size() {
-    return records.size();
+  Collection<Copied> records() {
+    return records;
   }
 
-  Stream<LogRecord> all() {
-    return records.stream();
+  boolean isReady(Copied record) {
+    return record.files().stream().allMatch(this::isReady);
   }
 
-  boolean isReady(LogRecord record) {
-    return record.needs().stream().allMatch(this::isReady);
+  /** Where the log will stand, once it has all up to this record. */
+  StreamPosition positionOf(Copied record) {
+    return new StreamPosition(timeline(), record.id());
   }
 
-  Parcel parcelOf(List<LogRecord> first) {
-    return Parcel.of(timeline(), first);
-  }
-
-  /** Says only how far the stream has come, if that is further than the log knows. */
-  Optional<Parcel> progress() {
-    return next == null || !records.isEmpty() || next.equals(copied())
-        ? Optional.empty()
-        : Optional.of(new Parcel(new Edit.Copy(next, List.of()), List.of()));
+  /** How far the stream has come, if the log lacks only records that need no copy. */
+  Optional<StreamPosition> progress() {
+    return Optional.ofNullable(next)
+        .filter(own -> records.isEmpty() && prepare == null && !own.equals(applied));
   }
 
   /** The state in the image that has come, without its parts, once its checkpoint is held. */
@@ -241,15 +253,13 @@ final class CopyQueue implements SourceStream {
   }
 
   boolean isImageReady() {
-    return image != null && needed().map(this::local).allMatch(this::isReady);
+    return image != null && needed().allMatch(this::isReady);
   }
 
-  /** Of an image that is ready, and is of this timeline. */
-  Parcel imageParcel(long ofTimeline) {
+  /** Of an image that is ready. */
+  Edit.Adopt adoption() {
     List<Part> files = needed().map(this::local).map(CopyQueue::partOf).toList();
-    var adopt = new Edit.Adopt(files.getLast(), files.subList(0, files.size() - 1));
-    var through = new StreamPosition(ofTimeline, Objects.requireNonNull(image).at());
-    return new Parcel(new Edit.Copy(through, List.of(adopt)), List.of());
+    return new Edit.Adopt(files.getLast(), files.subList(0, files.size() - 1));
   }
 
   void askForImage(OptionalLong round) {
@@ -263,58 +273,71 @@ final class CopyQueue implements SourceStream {
   void onApplied() {
     StreamPosition copied = copied();
     if (copied != null && records.stream().anyMatch(each -> each.id().equals(copied.after()))) {
-      LogRecord dropped;
+      Copied dropped;
       do {
         dropped = records.removeFirst();
-        bytes -= dropped.bytes().length;
+        bytes -= dropped.bytes();
       } while (!dropped.id().equals(copied.after()));
-    } else if (copied == null || !copied.equals(next)) {
+    } else if (copied == null || wantsImage() || !(copied.equals(next) || copied.equals(applied))) {
       restart();
     }
+    applied = copied;
   }
 
   void restart() {
     breakOff();
-    next = copied();
+    applied = copied();
+    next = applied;
   }
 
   void breakOff() {
     records.clear();
     bytes = 0;
+    prepare = null;
     next = null;
     wantedImage = null;
     image = null;
   }
 
-  private boolean isReady(Blob file) {
-    return approved.contains(file) && blobs.holds(file);
-  }
-
-  private boolean endsWithAPrepare() {
-    return !records.isEmpty() && records.getLast().edit() instanceof Edit.Prepare;
+  private boolean isReady(Blob ofSource) {
+    return approved.contains(local(ofSource)) && blobs.holds(local(ofSource));
   }
 
   private Stream<Blob> needed() {
     return image == null
-        ? records.stream().flatMap(record -> record.needs().stream())
-        : image.blobs().stream()
-            .filter(blob -> group.ordersWrites() || kindOf(blob) != PartId.Kind.KEYS);
+        ? records.stream().flatMap(record -> record.files().stream())
+        : image.blobs().stream().filter(this::takes);
+  }
+
+  private boolean takes(Blob blob) {
+    return share.takes(stream, idOf(blob).kind());
   }
 
   private @Nullable StreamPosition copied() {
-    return tail.staged().log().following().copied();
+    List<StreamPosition> all = tail.staged().log().following().copied();
+    return all.isEmpty() ? null : all.get(stream);
   }
 
   private long timeline() {
     return tail.staged().lineage().timeline();
   }
 
-  private static PartId.Kind kindOf(Blob blob) {
-    return PartId.parse(blob.name()).orElseThrow().kind();
+  private static boolean isRelease(Edit edit) {
+    Lineage turn =
+        switch (edit) {
+          case Edit.Turn(Lineage next) -> next;
+          case Edit.EndsRound ending ->
+              Optional.ofNullable(ending.round().mark()).map(RoundMark::turn).orElse(null);
+          default -> null;
+        };
+    return turn != null && turn.follows();
+  }
+
+  private static PartId idOf(Blob blob) {
+    return PartId.parse(blob.name()).orElseThrow();
   }
 
   private static Part partOf(Blob blob) {
-    PartId id = PartId.parse(blob.name()).orElseThrow();
-    return new Part(id, blob.lengthBytes(), (int) blob.checksum(), /* inline= */ false);
+    return new Part(idOf(blob), blob.lengthBytes(), (int) blob.checksum(), /* inline= */ false);
   }
 }

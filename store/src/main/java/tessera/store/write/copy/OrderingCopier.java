@@ -1,17 +1,16 @@
 package tessera.store.write.copy;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
+import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
-import tessera.store.log.Edit;
-import tessera.store.log.LogRecord;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.LogTail;
 import tessera.store.manifest.Manifest;
@@ -21,11 +20,15 @@ import tessera.store.round.CopyGoal;
 import tessera.store.round.Proposal;
 import tessera.store.round.RoundsEnd;
 import tessera.store.round.Vote;
+import tessera.store.write.copy.CopyQueues.Gathered;
+import tessera.store.write.copy.CopyQueues.Never;
+import tessera.store.write.copy.CopyQueues.NotYet;
+import tessera.store.write.copy.CopyQueues.Whole;
 import tessera.store.write.round.RoundLog;
 
 /**
- * Copies the log of the group that orders the source's writes. With partitions it decides each of
- * the follower's rounds, once every builder has prepared its share.
+ * Copies for the group that orders a follower's writes. It chooses how far the follower goes next,
+ * and with partitions it decides that round once every builder has prepared its share.
  */
 public final class OrderingCopier extends Copier {
   private static final Logger LOG = LoggerFactory.getLogger(OrderingCopier.class);
@@ -38,13 +41,15 @@ public final class OrderingCopier extends Copier {
 
   private static final int MOST_RECORDS = 128;
 
-  /** The round that is being voted on. It has no records if it is by image. */
-  private record Open(Attempt attempt, CopyGoal goal, List<LogRecord> records) {}
+  /** Where the follower goes next, and how many of the first stream's records lead there. */
+  private record Step(CopyGoal goal, long seq, int records) {}
+
+  private record Open(Attempt attempt, Step step) {}
 
   private final Builders builders;
   private final @Nullable RoundLog rounds;
   private @Nullable Open open;
-  private @Nullable Manifest outline;
+  private @Nullable Step toImage;
 
   /** It halves when a partition cannot take so many, and grows back by one a round. */
   private int mostRecords = MOST_RECORDS;
@@ -63,81 +68,98 @@ public final class OrderingCopier extends Copier {
   }
 
   @Override
-  public void close() {
-    super.close();
+  void breakOff() {
+    super.breakOff();
+    toImage = null;
     withdraw();
   }
 
   @Override
   void step() {
-    if (queue.isBroken()) {
-      withdraw();
-      outline = null;
-      queue.askForImage(OptionalLong.empty());
-    }
-    if (queue.wantsImage() && outline == null) {
-      queue.outline().ifPresent(this::onOutline);
-    }
-    if (open != null) {
+    if (open != null && !isBroken()) {
       review(open);
     }
-    if (open == null) {
-      logBetweenRounds();
-      begin();
+    if (isBroken()) {
+      breakOff();
+      queues.first().askForImage(OptionalLong.empty());
     }
+    if (queues.first().wantsImage() && toImage == null) {
+      queues.first().outline().ifPresent(this::onOutline);
+    }
+    if (rounds == null) {
+      logAlone();
+    } else if (open == null) {
+      logBetweenRounds();
+      if (rounds.isCommitted() && tail.isSound() && builders.obstacle().isEmpty()) {
+        nextStep(Math.clamp(queues.first().records().size() / BACKLOG_DIVISOR, 1, mostRecords))
+            .ifPresent(this::propose);
+      }
+    }
+  }
+
+  /** The other streams wait until the first has chosen the round of the images. */
+  private boolean isBroken() {
+    return queues.isBroken() && (toImage != null || !queues.first().wantsImage());
   }
 
   private void onOutline(Manifest image) {
     Manifest staged = tail.staged();
+    RoundsEnd end = queues.endOf(image);
     if (image.lineage().timeline() < staged.lineage().timeline()
         || image.seq() < staged.seq()
-        || (rounds != null && image.round() == 0)) {
-      queue.breakOff();
-    } else {
-      LOG.info("Copying the source's snapshot {}", image.seq());
-      outline = image;
+        || end.round() == 0) {
+      breakOff();
+      return;
     }
+    LOG.info("Copying the source's snapshot {}", image.seq());
+    toImage = new Step(new CopyGoal(end, /* byImage= */ true), image.seq(), 0);
+    queues.all().stream().skip(1).forEach(queue -> queue.askForImage(OptionalLong.of(end.round())));
   }
 
-  private void begin() {
-    if (rounds == null) {
-      if (outline != null && queue.isImageReady()) {
-        log(queue.imageParcel(outline.lineage().timeline()));
-        outline = null;
-      }
-    } else if (rounds.isCommitted() && tail.isSound() && builders.obstacle().isEmpty()) {
-      if (outline != null) {
-        propose(new CopyGoal(outline.roundsEnd(), /* byImage= */ true), List.of());
-      } else {
-        List<LogRecord> records = nextRecords();
-        if (!records.isEmpty()) {
-          var end = RoundsEnd.of(((Edit.Decide) records.getLast().edit()).round());
-          propose(new CopyGoal(end, /* byImage= */ false), records);
+  private void logAlone() {
+    for (logBetweenRounds(); mayLog(); logBetweenRounds()) {
+      switch (nextStep(1).map(this::gather).orElseGet(NotYet::new)) {
+        case Whole(Parcel parcel) -> {
+          log(parcel);
+          toImage = null;
+        }
+        case Never _ -> breakOff();
+        case NotYet _ -> {
+          return;
         }
       }
     }
   }
 
-  /** They begin and end with a round. */
-  private List<LogRecord> nextRecords() {
-    List<LogRecord> records =
-        new ArrayList<>(
-            queue
-                .all()
-                .limit(Math.clamp(queue.size() / BACKLOG_DIVISOR, 1, mostRecords))
-                .takeWhile(each -> !(each.edit() instanceof Edit.Lead) && queue.isReady(each))
-                .toList());
-    while (!records.isEmpty() && !(records.getLast().edit() instanceof Edit.Decide)) {
-      records.removeLast();
+  /** Its records are all of one epoch, which a copied {@code EPOCH} takes from the last. */
+  private Optional<Step> nextStep(int most) {
+    Step step = toImage;
+    var seqs = new SourceSeqs(tail.staged());
+    int count = 0;
+    Epoch epoch = null;
+    for (Copied record : queues.first().records()) {
+      epoch = Objects.requireNonNullElse(epoch, record.id().epoch());
+      if (++count > most || !epoch.equals(record.id().epoch()) || !queues.first().isReady(record)) {
+        break;
+      }
+      seqs.pass(record);
+      if (record.ends() != null) {
+        step = new Step(new CopyGoal(record.ends(), /* byImage= */ false), seqs.last(), count);
+      }
     }
-    return records;
+    return Optional.ofNullable(step);
   }
 
-  private void propose(CopyGoal goal, List<LogRecord> records) {
+  private Gathered gather(Step step) {
+    RoundsEnd end = step.goal.ofSource();
+    return step.goal.byImage() ? queues.imagesAt(end) : queues.recordsThrough(end);
+  }
+
+  private void propose(Step step) {
     if (builders.all().stream().allMatch(Builders.Builder::isAvailable)) {
       Attempt attempt = Objects.requireNonNull(rounds).newAttempt();
-      open = new Open(attempt, goal, records);
-      var proposal = new Proposal(attempt, tail.staged().round() + 1, true, List.of(), goal);
+      open = new Open(attempt, step);
+      var proposal = new Proposal(attempt, tail.staged().round() + 1, true, List.of(), step.goal);
       builders.all().forEach(builder -> builder.propose(proposal));
     }
   }
@@ -145,41 +167,41 @@ public final class OrderingCopier extends Copier {
   private void review(Open round) {
     List<Vote> votes = builders.all().stream().flatMap(each -> each.vote().stream()).toList();
     if (!votes.stream().allMatch(Vote::prepared)) {
-      giveUp(round);
+      giveUp(round.step);
     } else if (builders.all().stream()
         .anyMatch(each -> each.wasReplaced() && each.vote().isEmpty())) {
       withdraw();
-    } else if (votes.size() == builders.all().size()
-        && (!round.goal.byImage() || queue.isImageReady())) {
-      try {
-        decide(round);
-      } catch (RecordTooLargeException tooLarge) {
-        giveUp(round);
+    } else if (votes.size() == builders.all().size()) {
+      switch (gather(round.step)) {
+        case Whole(Parcel own) -> decide(round, own);
+        case Never _ -> giveUp(round.step);
+        case NotYet _ -> {}
       }
     }
   }
 
-  private void giveUp(Open round) {
+  private void giveUp(Step step) {
     withdraw();
-    if (round.records.size() > 1) {
-      mostRecords = round.records.size() / 2;
+    if (step.records > 1) {
+      mostRecords = step.records / 2;
     } else {
-      outline = null;
-      queue.breakOff();
-      queue.askForImage(OptionalLong.empty());
+      breakOff();
     }
   }
 
-  private void decide(Open round) {
-    Parcel own =
-        outline == null
-            ? queue.parcelOf(round.records)
-            : queue.imageParcel(outline.lineage().timeline());
-    Edit decision =
-        Objects.requireNonNull(rounds).decideCopy(round.attempt, round.goal.ofSource(), own.copy());
-    tail.append(decision, own.inlineParts());
-    queue.onApplied();
-    outline = null;
+  private void decide(Open round, Parcel own) {
+    Epoch epoch = round.step.goal.ofSource().epoch();
+    try {
+      tail.append(
+          Objects.requireNonNull(rounds)
+              .decideCopy(round.attempt, epoch, round.step.seq, own.copy()),
+          own.inlineParts());
+    } catch (RecordTooLargeException tooLarge) {
+      giveUp(round.step);
+      return;
+    }
+    onApplied();
+    toImage = null;
     mostRecords = Math.min(mostRecords + 1, MOST_RECORDS);
     withdraw();
   }

@@ -1,6 +1,5 @@
 package tessera.store.write.copy;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -9,15 +8,11 @@ import org.jspecify.annotations.Nullable;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
 import tessera.store.id.GroupId;
-import tessera.store.log.Edit;
-import tessera.store.log.LogRecord;
 import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.LogTail;
-import tessera.store.manifest.Manifest;
 import tessera.store.manifest.Prepared;
 import tessera.store.round.Attempt;
 import tessera.store.round.CopyGoal;
-import tessera.store.round.Round;
 import tessera.store.round.RoundsEnd;
 import tessera.store.round.Vote;
 
@@ -56,9 +51,9 @@ public final class PartitionCopier extends Copier {
   public void propose(Attempt attempt, CopyGoal goal, Consumer<Vote> onVote) {
     ballot = new Ballot(attempt, goal, onVote);
     if (goal.byImage()) {
-      queue.askForImage(OptionalLong.of(goal.ofSource().round()));
-    } else if (queue.wantsImage()) {
-      queue.restart();
+      queues.all().forEach(queue -> queue.askForImage(OptionalLong.of(goal.ofSource().round())));
+    } else {
+      queues.all().stream().filter(CopyQueue::wantsImage).forEach(CopyQueue::restart);
     }
     advance();
   }
@@ -73,7 +68,7 @@ public final class PartitionCopier extends Copier {
 
   public void onPublished() {
     ballot = null;
-    queue.onApplied();
+    onApplied();
   }
 
   @Override
@@ -88,47 +83,20 @@ public final class PartitionCopier extends Copier {
       if (committed != null && committed.attempt().equals(open.attempt)) {
         open.cast(true);
       }
-    } else if (queue.isBroken()) {
+    } else if (queues.isBroken()) {
       open.cast(false);
-    } else if (open.goal.byImage()) {
-      prepareImage(open);
     } else {
-      prepareRecords(open);
-    }
-  }
-
-  private void prepareImage(Ballot open) {
-    if (queue.isImageReady()) {
-      Manifest image = queue.outline().orElseThrow();
-      if (image.roundsEnd().equals(open.goal.ofSource())) {
-        prepare(open, queue.imageParcel(image.lineage().timeline()));
-      } else {
-        queue.breakOff();
-        open.cast(false);
-      }
-    }
-  }
-
-  private void prepareRecords(Ballot open) {
-    RoundsEnd goal = open.goal.ofSource();
-    List<LogRecord> records = new ArrayList<>();
-    for (LogRecord record : queue.all().toList()) {
-      if (!queue.isReady(record)) {
-        return;
-      }
-      records.add(record);
-      if (record.edit() instanceof Edit.Publish(Round round, _, _)
-          && round.number() >= goal.round()) {
-        if (RoundsEnd.of(round).equals(goal)) {
-          prepare(open, queue.parcelOf(records));
-        } else {
+      RoundsEnd end = open.goal.ofSource();
+      switch (open.goal.byImage() ? queues.imagesAt(end) : queues.recordsThrough(end)) {
+        case CopyQueues.Whole(Parcel parcel) -> prepare(open, parcel);
+        case CopyQueues.Never _ -> {
+          if (open.goal.byImage()) {
+            breakOff();
+          }
           open.cast(false);
         }
-        return;
+        case CopyQueues.NotYet _ -> {}
       }
-    }
-    if (queue.isFull()) {
-      open.cast(false);
     }
   }
 

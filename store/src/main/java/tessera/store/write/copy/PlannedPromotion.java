@@ -74,9 +74,9 @@ public final class PlannedPromotion implements Promotion {
     }
     boolean asks =
         own.heir() == clusterId
-            ? isPublishedEverywhere()
+            ? builders.all().stream().allMatch(this::isLevel)
             : isWanted && builders.all().stream().allMatch(Builders.Builder::isAvailable);
-    return asks ? Optional.of(new Ask(clusterId, own)) : Optional.empty();
+    return asks ? Optional.of(new Ask(clusterId, partitions(), own)) : Optional.empty();
   }
 
   @Override
@@ -95,12 +95,13 @@ public final class PlannedPromotion implements Promotion {
     } else if (isOwnFence(own) && own.heir() == ask.follower() && theirs.heir() == own.heir()) {
       turn(
           new Lineage(
-              Lineage.Role.FOLLOWING,
+              ask.partitions() == partitions() ? Lineage.Role.FOLLOWING : Lineage.Role.RELAYING,
               own.historyId(),
               own.timeline() + 1,
               own.epochOffset(),
               own.turn(),
-              own.heir()));
+              own.heir(),
+              ask.partitions()));
     }
   }
 
@@ -108,9 +109,9 @@ public final class PlannedPromotion implements Promotion {
   @Override
   public Optional<Lineage> release() {
     Lineage own = tail.committed().lineage();
-    boolean awaitsTake =
-        own.role() == Lineage.Role.FOLLOWING && own.heir() != 0 && own.heir() != clusterId;
-    return awaitsTake && isPublishedEverywhere() ? Optional.of(own) : Optional.empty();
+    boolean awaitsTake = own.follows() && own.heir() != 0 && own.heir() != clusterId;
+    boolean isKept = builders.all().isEmpty() || builders.all().stream().anyMatch(this::isLevel);
+    return awaitsTake && isKept ? Optional.of(own) : Optional.empty();
   }
 
   @Override
@@ -121,10 +122,15 @@ public final class PlannedPromotion implements Promotion {
         && own.heir() == clusterId
         && release.timeline() == own.timeline() + 1
         && release.turn().equals(own.turn())) {
-      long offset = tail.staged().tokenEpoch().next().value() - tail.nextId().epoch().value();
+      // In doubt it passes every epoch that an earlier TAKE can have led to, and so seq jumps.
+      long fenced = tail.staged().tokenEpoch().value();
+      long offset =
+          tail.staged().log().following().isInDoubt()
+              ? fenced
+              : fenced + 1 - tail.nextId().epoch().value();
       turn(
           new Lineage(
-              Lineage.Role.OPEN, own.historyId(), release.timeline(), offset, tail.nextId(), 0));
+              Lineage.Role.OPEN, own.historyId(), release.timeline(), offset, tail.nextId(), 0, 0));
     }
   }
 
@@ -153,6 +159,10 @@ public final class PlannedPromotion implements Promotion {
     }
   }
 
+  private int partitions() {
+    return Math.max(1, builders.all().size());
+  }
+
   private Lineage lineage() {
     return tail.staged().lineage();
   }
@@ -167,9 +177,8 @@ public final class PlannedPromotion implements Promotion {
     return own.role() == Lineage.Role.FENCED && own.turn().epoch().equals(tail.nextId().epoch());
   }
 
-  private boolean isPublishedEverywhere() {
-    return builders.all().stream()
-        .allMatch(each -> each.publishedRound() >= tail.committed().round());
+  private boolean isLevel(Builders.Builder builder) {
+    return builder.publishedRound() >= tail.committed().round();
   }
 
   private boolean mayLogRound() {
@@ -185,7 +194,8 @@ public final class PlannedPromotion implements Promotion {
             own.timeline(),
             own.epochOffset(),
             tail.nextId(),
-            heir));
+            heir,
+            0));
   }
 
   private void turn(Lineage next) {

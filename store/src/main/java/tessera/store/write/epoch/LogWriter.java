@@ -16,6 +16,7 @@ import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
 import tessera.store.env.DiskFullException;
 import tessera.store.follow.SourceStream;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.manifest.LogTail;
@@ -65,6 +66,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   /** While it serves a cluster that follows. */
   private @Nullable Copier copier;
 
+  private boolean follows;
   private boolean forcingReclaims;
   private Edit.@Nullable Group unloggedGroup;
   private long lastRequestNanos;
@@ -114,10 +116,11 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   /** Begins or ends copying, as the last record says. No merge outlasts that. */
   void takeUpRole() {
-    boolean follows = tail.staged().lineage().follows();
-    if (follows != (copier != null)) {
+    Lineage lineage = tail.staged().lineage();
+    if (lineage.follows() != follows) {
+      follows = lineage.follows();
       copier().ifPresent(Copier::close);
-      copier = follows ? newCopier() : null;
+      copier = lineage.copies() ? newCopier() : null;
       merges.close();
       merges = new MergeScheduler(context, tail, blobs, partitions, this::advance);
     }
@@ -158,6 +161,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     String schema = first.config().schema();
     if (staged.isIndexedFor(Schema.parse(schema))) {
       tryToLog(new Edit.Align(first));
+      takeUpRole();
     } else if (!schema.equals(staged.config().nextSchema())) {
       // It has lost the rounds in which the schema changed.
       tryToLog(new Edit.Configure(staged.config().withNextSchema(schema)));

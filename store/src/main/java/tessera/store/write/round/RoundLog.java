@@ -22,7 +22,6 @@ import tessera.store.round.Attempt;
 import tessera.store.round.Builders;
 import tessera.store.round.Round;
 import tessera.store.round.RoundMark;
-import tessera.store.round.RoundsEnd;
 
 /** The rounds in the primary's log: it adds them, trims them, and says when there are too many. */
 public final class RoundLog {
@@ -109,12 +108,12 @@ public final class RoundLog {
    * A round that takes every group to the end of one of the source's. The round before it is kept,
    * since after an image the epochs may no longer show that a partition which has that is in line.
    */
-  public Edit decideCopy(Attempt attempt, RoundsEnd ofSource, Edit.Copy own) {
+  public Edit decideCopy(Attempt attempt, Epoch tokenEpoch, long lastSeq, Edit.Copy own) {
     Manifest staged = tail.staged();
     List<Integer> all = IntStream.range(0, builders.all().size()).boxed().toList();
-    Round round = round(attempt, all, ofSource.seq(), staged.servedMillis(), null);
+    Round round = round(attempt, all, lastSeq, staged.servedMillis(), null);
     return new Edit.DecideCopy(
-        round.withMark(new RoundMark(ofSource.epoch(), true, null)),
+        round.withMark(new RoundMark(tokenEpoch, true, null)),
         own,
         Math.max(0, publishedEverywhere() - 1));
   }

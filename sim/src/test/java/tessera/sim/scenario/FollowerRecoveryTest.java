@@ -1,0 +1,91 @@
+package tessera.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.store.id.Lineage.Role;
+import tessera.store.id.Token;
+
+/** A forced recovery on either side, of clusters with one partition, which can lose anything. */
+class FollowerRecoveryTest extends FollowerScenario {
+  FollowerRecoveryTest() {
+    partitions = 1;
+  }
+
+  @Test
+  void whatTheSourceGivesUpLeavesTheFollowerToo() {
+    startBoth();
+    Token kept = saveBatch();
+    assertLevel();
+    var old = backUp(cluster);
+    Token lost = saveBatch();
+    assertLevel();
+
+    forceBackTo(cluster, old);
+    for (int batch = 0; batch < 5; batch++) {
+      timeToSave(cluster.primary(), "later" + batch);
+    }
+    assertLevel();
+
+    assertThat(refusalOf(follower.primary(), after(kept))).isEmpty();
+    assertThat(refusalOf(follower.primary(), after(lost))).contains(Code.WRITE_LOST);
+    assertThat(refusalOf(follower.primary(), at(lost)))
+        .as("the snapshot that was given up")
+        .contains(Code.WRITE_LOST);
+  }
+
+  @Test
+  void aForcedRecoveryOfTheFollowerMovesNoSeq() {
+    startBoth();
+    var old = backUp(follower);
+    Token token = saveBatch();
+    assertLevel();
+
+    forceBackTo(follower, old);
+    assertLevel();
+
+    assertThat(seqOf(follower.primary())).as("the follower's seq").isEqualTo(token.seq());
+  }
+
+  @Test
+  void aForcedRecoveryThatLosesTheReleaseTakesNoWrites() {
+    startBoth();
+    Map<Machine, Backup> old = backUp(cluster);
+    promote();
+    saveBatch();
+
+    forceBackTo(follower, old);
+
+    assertThat(lineageOf(follower).follows()).as("the old owner follows").isTrue();
+    saveBatch();
+    assertLevel();
+  }
+
+  @Test
+  void aForcedRecoveryThatLosesTheTakeIssuesNoTokenAgain() {
+    startBoth();
+    Token kept = saveBatch();
+    var late = fenceAndHoldReady();
+    cluster.runFor(ofMillis(300));
+    Map<Machine, Backup> old = backUp(follower);
+    late.lift();
+    awaitRole(follower, Role.OPEN);
+    swap();
+    Token lost = saveBatch();
+    assertLevel();
+
+    forceBackTo(cluster, old);
+    awaitRole(cluster, Role.OPEN);
+
+    assertThat(saveBatch().seq()).as("the next seq").isGreaterThan(lost.seq());
+    assertLevel();
+    assertHonouredEverywhere(List.of(kept));
+    assertThat(refusalOf(follower.primary(), after(lost))).contains(Code.WRITE_LOST);
+  }
+}

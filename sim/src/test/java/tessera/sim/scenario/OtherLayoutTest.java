@@ -1,0 +1,122 @@
+package tessera.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.time.Duration;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.index.Refusal;
+import tessera.index.listing.Partitioner;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
+import tessera.sim.cluster.Machine;
+import tessera.store.id.Token;
+import tessera.store.write.WriteOutcome;
+
+/** A follower with more or fewer partitions has each listing once, and can take over. */
+@ParameterizedClass(name = "{0} to {1}")
+@CsvSource({"1, 3", "2, 1", "2, 4", "4, 2"})
+class OtherLayoutTest extends FollowerScenario {
+  private static final int IDS = 120;
+
+  @Parameter(1)
+  int followers;
+
+  private final Random random = new Random(1);
+  private final Set<String> present = new TreeSet<>(Set.of("first"));
+
+  @Test
+  void itCopiesAndFollowsAndTakesOver() {
+    start(Layout.of(2).withPartitions(partitions));
+    churn(ofSeconds(3));
+    startFollower(cluster.layout().withPartitions(followers));
+    churn(ofSeconds(4));
+    WriteOutcome keyed = cluster.await(cluster.put(p, W));
+    present.add(W);
+    Token before = churn(ofSeconds(1));
+    assertHasJustThoseListings(follower);
+
+    promote();
+    Token after = churn(ofSeconds(4));
+
+    assertHasJustThoseListings(cluster);
+    assertThat(cluster.await(cluster.put(cluster.primary(), W))).isEqualTo(keyed);
+    for (Machine node : cluster.machines()) {
+      assertThat(refusalOf(node, after(before))).isEmpty();
+      assertThat(refusalOf(node, after(after))).isEmpty();
+    }
+    assertThat(cluster.await(cluster.put(p, "passed-on"))).isInstanceOf(WriteOutcome.Saved.class);
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(this::promote)
+        .withMessageContaining("make a new follower");
+  }
+
+  @Test
+  void itCopiesAgainAfterALongCutAndARestart() {
+    start(Layout.of(2).withPartitions(partitions));
+    startFollower(cluster.layout().withPartitions(followers));
+    churn(ofSeconds(1));
+    drop(link);
+    churn(ofSeconds(12));
+    cluster.heal();
+    churn(ofSeconds(2));
+
+    follower.machines().forEach(Machine::restart);
+    churn(ofSeconds(2));
+
+    assertHasJustThoseListings(follower);
+  }
+
+  /** Puts, patches and deletes a few ids. */
+  private Token churn(Duration time) {
+    Token last;
+    long end = world.nanos() + time.toNanos();
+    do {
+      String body =
+          random
+              .ints(0, IDS)
+              .distinct()
+              .limit(40)
+              .mapToObj(this::line)
+              .collect(Collectors.joining("\n"));
+      WriteOutcome outcome =
+          cluster.await(cluster.primary().call(node -> node.write(body.getBytes(UTF_8), null)));
+      assertThat(outcome).isInstanceOf(WriteOutcome.Saved.class);
+      last = ((WriteOutcome.Saved) outcome).token();
+      cluster.runFor(Duration.ofMillis(150));
+    } while (world.nanos() < end);
+    return last;
+  }
+
+  private String line(int number) {
+    String id = "id" + number;
+    int kind = random.nextInt(4);
+    if (kind == 0) {
+      present.remove(id);
+      return "{\"delete\":{\"id\":\"%s\"}}".formatted(id);
+    } else if (kind == 1) {
+      return "{\"patch\":{\"id\":\"%s\",\"stock\":%d}}".formatted(id, random.nextInt(9));
+    }
+    present.add(id);
+    return "{\"put\":{\"id\":\"%s\",\"title\":\"kettle %d\"}}".formatted(id, random.nextLong());
+  }
+
+  private void assertHasJustThoseListings(Cluster side) {
+    long seq = cluster.primary().store().snapshots().newestSeq();
+    side.await("it has seq " + seq, () -> side.isHealthy() && seqOf(side.primary()) >= seq);
+    assertThat(listings(side)).as("its listings").isEqualTo(present.size());
+    int count = side.layout().partitions();
+    assertThat(present)
+        .allMatch(
+            id -> side.holds(side.partition(Partitioner.partitionOf(id, count)).leader(), id));
+  }
+}
