@@ -81,6 +81,8 @@ public final class Plurals {
   /** By the first letters of a form, those of its spellings that start otherwise. */
   private static final Map<String, Set<String>> OTHER_OPENINGS = otherOpenings();
 
+  private static final WordMemo<List<String>> HIDDEN_COMPLETIONS = new WordMemo<>(1 << 12);
+
   private Plurals() {}
 
   /**
@@ -149,6 +151,10 @@ public final class Plurals {
     if (settledLength(start, 0) == start.length()) {
       return List.of();
     }
+    return HIDDEN_COMPLETIONS.of(start, Plurals.class, Plurals::findHiddenCompletions);
+  }
+
+  private static List<String> findHiddenCompletions(String start) {
     return Stream.concat(Stream.of(""), LAST_LETTERS.stream())
         .map(rest -> fold(start + rest))
         .filter(form -> !form.startsWith(start))

@@ -82,7 +82,7 @@ final class QuerySpellings {
   private void addSpeltOut(QueryText other) {
     addOfWords(other.pieces());
     if (other.words().size() == query.words().size()) {
-      fallbacks.addAll(WordGuesses.joinsAndSplits(other.typed(), WordGuesses.Sieve.NONE));
+      fallbacks.addAll(WordGuesses.joinsAndSplits(other.typed()));
     }
   }
 

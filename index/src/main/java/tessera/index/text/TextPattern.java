@@ -163,7 +163,7 @@ public record TextPattern(
       return words;
     }
     List<Alternative> all = new ArrayList<>(guessedAt.alternatives());
-    all.addAll(WordGuesses.joinedOrSplit(guessedAt, analysis, WordGuesses.Sieve.NONE));
+    all.addAll(WordGuesses.joinedOrSplit(guessedAt, analysis));
     return spellingsOf(guessedAt, all);
   }
 

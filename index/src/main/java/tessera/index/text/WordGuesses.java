@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -84,21 +85,49 @@ public final class WordGuesses {
 
   /** Those of a query under analysis 2 or later, less some that can find nothing. */
   public static List<Alternative> of(ParsedQuery query, Analysis analysis, Sieve sieve) {
+    return of(query, analysis, sieve, word -> ofWord(word, analysis, sieve));
+  }
+
+  /** The same, given what {@link #ofWord} gives. */
+  public static List<Alternative> of(
+      ParsedQuery query,
+      Analysis analysis,
+      Sieve sieve,
+      Function<QueryWord, List<Alternative>> ofWord) {
+    List<Alternative> all = joinsAndSplits(query.typed(), ofUnstemmed(sieve, analysis), false);
+    all.addAll(query.fallbacks());
+    all = sifted(inEachForm(all, analysis, sieve), sieve);
+    for (int place = 0; place < query.words().size(); place++) {
+      QueryWord word = query.words().get(place);
+      for (Alternative own : mayBeSplit(word) ? ofWord.apply(word) : List.<Alternative>of()) {
+        all.add(new Alternative(place, place + 1, own.words(), own.needsHeadline()));
+      }
+    }
+    return all;
+  }
+
+  /** The splits and other endings of one word, as if it stood first. */
+  public static List<Alternative> ofWord(QueryWord word, Analysis analysis, Sieve sieve) {
+    TypedWord first = new TypedWord(word, 0, true, false);
     sieve.expect(
         listener -> {
-          var _ = joinsAndSplits(query.typed(), listener);
-          var _ = withOtherEndings(query, listener);
+          addSplits(first, listener, new ArrayList<>(0));
+          var _ = otherEndings(word.word(), listener);
         });
-    List<Alternative> all = joinedOrSplit(query, analysis, sieve);
-    all.addAll(withOtherEndings(query, sieve));
-    return all.isEmpty() ? all : sifted(all, sieve);
+    List<Alternative> splits = new ArrayList<>();
+    addSplits(first, ofUnstemmed(sieve, analysis), splits);
+    List<Alternative> all = inEachForm(splits, analysis, sieve);
+    for (String other : otherEndings(word.word(), sieve)) {
+      all.add(new Alternative(0, 1, List.of(Plurals.fold(other)), true));
+    }
+    return sifted(all, sieve);
   }
 
   /** Those that are the query's own words, with a space more or less. */
-  static List<Alternative> joinedOrSplit(ParsedQuery query, Analysis analysis, Sieve sieve) {
-    List<Alternative> all = joinsAndSplits(query.typed(), ofUnstemmed(sieve, analysis));
+  static List<Alternative> joinedOrSplit(ParsedQuery query, Analysis analysis) {
+    List<Alternative> all = joinsAndSplits(query.typed());
     all.addAll(query.fallbacks());
-    return all.isEmpty() ? all : inEachForm(all, analysis, sieve);
+    return inEachForm(all, analysis, Sieve.NONE);
   }
 
   /** What is no word may still have the stem of one, unless it is a first part. */
@@ -121,7 +150,7 @@ public final class WordGuesses {
    * among a text's words. It stems only the cuts of the words that it is asked about.
    */
   static Predicate<String> areHeld(ParsedQuery query, Analysis analysis, Set<String> held) {
-    List<Alternative> all = joinsAndSplits(query.typed(), Sieve.NONE);
+    List<Alternative> all = joinsAndSplits(query.typed());
     all.addAll(query.fallbacks());
     List<String> forms = query.forms();
     Sieve sieve =
@@ -138,18 +167,6 @@ public final class WordGuesses {
             .anyMatch(guess -> held.containsAll(guess.words()));
   }
 
-  private static List<Alternative> withOtherEndings(ParsedQuery query, Sieve sieve) {
-    List<Alternative> all = new ArrayList<>();
-    for (int place = 0; place < query.words().size(); place++) {
-      QueryWord word = query.words().get(place);
-      if (mayBeSplit(word)) {
-        for (String other : otherEndings(word.word(), sieve)) {
-          all.add(new Alternative(place, place + 1, List.of(Plurals.fold(other)), true));
-        }
-      }
-    }
-    return all;
-  }
 
   /** The same for those that an unfinished query is on the way to. */
   public static List<HalfTypedGuess> halfTyped(ParsedQuery query, Analysis analysis, Sieve sieve) {
@@ -189,12 +206,12 @@ public final class WordGuesses {
   }
 
   private static List<Alternative> sifted(List<Alternative> all, Sieve sieve) {
+    if (all.isEmpty()) {
+      return all;
+    }
     List<String> longest = new ArrayList<>(all.size());
     all.forEach(guess -> longest.add(longestOf(guess)));
     Set<String> found = sieve.among(longest);
-    if (found.isEmpty()) {
-      return List.of();
-    }
     all.removeIf(guess -> !found.contains(longestOf(guess)));
     List<String> parts = new ArrayList<>();
     all.forEach(guess -> parts.addAll(guess.words().size() > 1 ? guess.words() : List.of()));
@@ -204,7 +221,12 @@ public final class WordGuesses {
   }
 
   /** Their words are as typed, with any plural. */
-  static List<Alternative> joinsAndSplits(List<TypedWord> words, Sieve sieve) {
+  static List<Alternative> joinsAndSplits(List<TypedWord> words) {
+    return joinsAndSplits(words, Sieve.NONE, true);
+  }
+
+  private static List<Alternative> joinsAndSplits(
+      List<TypedWord> words, Sieve sieve, boolean withSplits) {
     List<Alternative> all = new ArrayList<>();
     TypedWord counted = null;
     for (int i = 0; i < words.size(); i++) {
@@ -216,7 +238,9 @@ public final class WordGuesses {
         if (counted != null) {
           addJoin(counted, word, sieve, all);
         }
-        addSplits(word, sieve, all);
+        if (withSplits) {
+          addSplits(word, sieve, all);
+        }
         counted = word;
       }
     }
@@ -288,6 +312,9 @@ public final class WordGuesses {
   /** Takes guesses as typed. Stemming is slow, and most cuts give no first word. */
   private static List<Alternative> inEachForm(
       List<Alternative> typed, Analysis analysis, Sieve sieve) {
+    if (typed.isEmpty()) {
+      return typed;
+    }
     List<List<String>> firsts = new ArrayList<>(typed.size());
     List<String> allFirsts = new ArrayList<>();
     for (Alternative guess : typed) {

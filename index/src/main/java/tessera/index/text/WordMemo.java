@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A text is kept only when it comes a second time. So codes and typos push nothing out, and the
  * collector has little to copy. See journal/text-at-search-time.md.
  *
- * @param <V> nothing may change one
+ * @param <V> threads share each
  */
-final class WordMemo<V> {
-  static final int MAX_CHARS = 48;
+public final class WordMemo<V> {
+  private static final int MAX_CHARS = 48;
 
   /** Threads race for the slots, and final fields make whatever they find there whole. */
   private record Entry<V>(int hash, Object rules, String text, V value) {}
@@ -26,7 +26,7 @@ final class WordMemo<V> {
 
   /** The number of slots is a power of two. */
   @SuppressWarnings("unchecked")
-  WordMemo(int slotCount) {
+  public WordMemo(int slotCount) {
     entries = (Entry<V>[]) new Entry<?>[slotCount];
     seen = new int[slotCount];
   }
@@ -34,7 +34,7 @@ final class WordMemo<V> {
   /**
    * @param rules whatever else decides the value
    */
-  V of(String text, Object rules, Function<String, V> make) {
+  public V of(String text, Object rules, Function<String, V> make) {
     return of(text, 0, text.length(), rules, make);
   }
 

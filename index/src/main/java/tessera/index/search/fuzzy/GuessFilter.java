@@ -5,18 +5,24 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SegmentCache;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
+import tessera.index.text.Analysis;
 import tessera.index.text.HalfTypedGuess;
 import tessera.index.text.Language;
 import tessera.index.text.ParsedQuery;
+import tessera.index.text.QueryWord;
 import tessera.index.text.WordGuesses;
+import tessera.index.text.WordMemo;
 
 /**
  * Rules out the {@link WordGuesses} that are no words of any segment, which is nearly all of them.
@@ -26,11 +32,28 @@ import tessera.index.text.WordGuesses;
 final class GuessFilter implements WordGuesses.Sieve {
   private static final long NOT_LEARNT = 0;
 
+  /**
+   * A word's guesses. They hold in any snapshot that lacks the same spellings, since one guess too
+   * many finds nothing.
+   *
+   * @param lacked the hashes of those that ruled out the others
+   */
+  private record Sifted(List<Alternative> guesses, long[] lacked) {}
+
+  private record Rules(Analysis analysis, String form) {}
+
+  private static final SegmentCache.Key<WordMemo<AtomicReference<@Nullable Sifted>>> OF_WORDS =
+      new SegmentCache.Key<>();
+
   private final IndexView view;
   private final List<KnownWords> known = new ArrayList<>(1);
   private final List<LiveSegment> unlearnt = new ArrayList<>(0);
 
   private boolean isReady;
+
+  // The spellings that the filters have ruled out, and whether anything else was ruled out too.
+  private final Hashes lacked = new Hashes();
+  private boolean hasRuledOutMore;
 
   /** One search uses it. It costs nothing until it is asked. */
   GuessFilter(IndexView view) {
@@ -39,7 +62,35 @@ final class GuessFilter implements WordGuesses.Sieve {
 
   List<Alternative> guessesAt(ParsedQuery query) {
     getReady();
-    return WordGuesses.of(query, view.schema().analysis(), this);
+    return WordGuesses.of(query, view.schema().analysis(), this, this::guessesAt);
+  }
+
+  private List<Alternative> guessesAt(QueryWord word) {
+    Analysis analysis = view.schema().analysis();
+    AtomicReference<@Nullable Sifted> kept =
+        view.cache().get(OF_WORDS, () -> new WordMemo<>(1 << 14)).of(word.typed(), new Rules(analysis, word.word()), _ -> new AtomicReference<>());
+    Sifted before = kept.get();
+    if (before != null && lacksAll(before.lacked)) {
+      return before.guesses;
+    }
+    lacked.count = 0;
+    hasRuledOutMore = false;
+    List<Alternative> guesses = List.copyOf(WordGuesses.ofWord(word, analysis, this));
+    if (unlearnt.isEmpty() && !known.isEmpty() && !hasRuledOutMore) {
+      kept.set(new Sifted(guesses, Arrays.copyOf(lacked.values, lacked.count)));
+    }
+    return guesses;
+  }
+
+  private boolean lacksAll(long[] hashes) {
+    boolean mayHaveOne = !unlearnt.isEmpty();
+    for (KnownWords words : known) {
+      // No test waits for another, so their cache misses overlap.
+      for (long hash : hashes) {
+        mayHaveOne |= words.mayHaveSpelling(hash);
+      }
+    }
+    return !mayHaveOne;
   }
 
   List<HalfTypedGuess> halfTypedGuessesAt(ParsedQuery query) {
@@ -60,20 +111,28 @@ final class GuessFilter implements WordGuesses.Sieve {
     Rehearsal rehearsal = new Rehearsal();
     tests.accept(rehearsal);
     for (KnownWords words : known) {
-      words.prefetch(rehearsal.hashes, rehearsal.count);
+      words.prefetch(rehearsal.asked.values, rehearsal.asked.count);
     }
   }
 
   /** Notes what will be asked, since each question alone would wait for its own cache miss. */
   private static final class Rehearsal implements WordGuesses.Sieve {
-    long[] hashes = new long[64];
-    int count;
+    final Hashes asked = new Hashes();
 
     @Override
     public boolean mayBeHeld(String text, int from, int to, String rest) {
-      hashes = ArrayUtil.grow(hashes, count + 1);
-      hashes[count++] = hashOf(text, from, to, rest);
+      asked.add(hashOf(text, from, to, rest));
       return from > 0;
+    }
+  }
+
+  private static final class Hashes {
+    long[] values = new long[16];
+    int count;
+
+    void add(long hash) {
+      values = ArrayUtil.grow(values, count + 1);
+      values[count++] = hash;
     }
   }
 
@@ -96,6 +155,9 @@ final class GuessFilter implements WordGuesses.Sieve {
     boolean mayBe = hash == NOT_LEARNT || !unlearnt.isEmpty();
     for (int i = 0; i < known.size(); i++) {
       mayBe |= known.get(i).mayHaveSpelling(hash);
+    }
+    if (!mayBe) {
+      lacked.add(hash);
     }
     return mayBe;
   }
@@ -122,6 +184,7 @@ final class GuessFilter implements WordGuesses.Sieve {
     learnable.removeIf(held::contains);
     addFound(learnable, unlearnt, held);
     addFound(others, view.segments(), held);
+    hasRuledOutMore |= !held.containsAll(others);
     return held;
   }
 
@@ -140,16 +203,15 @@ final class GuessFilter implements WordGuesses.Sieve {
     return unlearnt.isEmpty();
   }
 
-  private static void addKnown(List<String> words, KnownWords known, Set<String> held) {
+  private void addKnown(List<String> words, KnownWords known, Set<String> held) {
     long[] hashes = new long[words.size()];
     Arrays.setAll(hashes, i -> WordFilter.hashOf(words.get(i)));
     known.prefetch(hashes, hashes.length);
     List<Term> likely = new ArrayList<>();
     for (int i = 0; i < hashes.length; i++) {
       if (!known.mayHaveSpelling(hashes[i])) {
-        continue;
-      }
-      if (Language.isStem(words.get(i))) {
+        lacked.add(hashes[i]);
+      } else if (Language.isStem(words.get(i))) {
         held.add(words.get(i));
       } else {
         likely.add(termOf(words.get(i)));
@@ -158,6 +220,7 @@ final class GuessFilter implements WordGuesses.Sieve {
     if (!likely.isEmpty()) {
       Set<Term> found = new HashSet<>();
       known.sift(likely, found);
+      hasRuledOutMore |= !found.containsAll(likely);
       found.forEach(term -> held.add(TypoCandidates.textOf(term)));
     }
   }
