@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WordMemo<V> {
   private static final int MAX_CHARS = 48;
+  private static final long FULL_HEAP_BYTES = 2L << 30;
 
   /** Threads race for the slots, and final fields make whatever they find there whole. */
   private record Entry<V>(int hash, Object rules, String text, V value) {}
@@ -24,9 +25,11 @@ public final class WordMemo<V> {
   /** For each slot, the hash of the last text that was not kept. */
   private final int[] seen;
 
-  /** The number of slots is a power of two. */
+  /** The number of slots is a power of two. A small heap gets fewer. */
   @SuppressWarnings("unchecked")
-  public WordMemo(int slotCount) {
+  public WordMemo(int mostSlots) {
+    long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), FULL_HEAP_BYTES);
+    int slotCount = (int) Long.highestOneBit(Math.max(2, mostSlots * heapBytes / FULL_HEAP_BYTES));
     entries = (Entry<V>[]) new Entry<?>[slotCount];
     seen = new int[slotCount];
   }

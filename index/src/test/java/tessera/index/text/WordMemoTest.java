@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WordMemoTest {
-  private final WordMemo<String> memo = new WordMemo<>(4);
+  private final WordMemo<String> memo = new WordMemo<>(8);
 
   @Test
   void aTextIsKeptOnceItHasComeTwice() {

@@ -1,13 +1,13 @@
 package tessera.index.search.fuzzy;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.request.CursorSynonyms;
-import tessera.index.text.ParsedQuery;
+import tessera.index.search.request.Query;
+import tessera.index.segment.SearchCaches;
+import tessera.index.text.FoundSynonyms;
 import tessera.index.text.PartSynonym;
 import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
@@ -17,80 +17,65 @@ import tessera.index.text.Synonyms;
  * else those of the rules, which are then kept for the next cursor.
  */
 final class QuerySynonyms {
-  /** A long query that repeats a phrase may have millions. */
-  private static final int MAX_LISTED = 256;
-
   private final CursorSynonyms kept;
   private final SearchContext context;
-  private final ParsedQuery query;
 
-  /** Null if they have changed. */
-  private final @Nullable Synonyms rules;
+  /** Null if the rules have changed. */
+  private final @Nullable FoundSynonyms ofRules;
 
+  // The kinds that have been kept.
+  private boolean hasWords;
+  private boolean hasParts;
   private boolean hasTypos;
 
-  // What the rules gave when they were first asked, unless it was too much.
-  private @Nullable List<Given> ofWords;
-  private @Nullable List<PartSynonym> ofParts;
-
-  private record Given(Synonym synonym, boolean isOfStart) {}
-
   QuerySynonyms(
-      ParsedQuery query, Synonyms rules, @Nullable CursorSynonyms ofCursor, SearchContext context) {
+      Query query, Synonyms rules, @Nullable CursorSynonyms ofCursor, SearchContext context) {
     this.context = context;
-    this.query = query;
     if (ofCursor != null && ofCursor.areAll() && !ofCursor.areOf(rules.fingerprint())) {
-      this.rules = null;
+      ofRules = null;
       kept = ofCursor;
     } else {
-      this.rules = rules;
+      ofRules =
+          SearchCaches.ARE_ON
+              ? rules.shared(query.text(), query.parsed())
+              : new FoundSynonyms(rules, query.parsed());
       kept = new CursorSynonyms(rules.fingerprint());
     }
   }
 
   /** As {@link Synonyms#forEachOf}. */
   void forEach(Consumer<Synonym> found, Consumer<Synonym> completed) {
-    if (rules == null) {
+    if (ofRules == null) {
       kept.of(CursorSynonyms.AS_TYPED).forEach(found);
       kept.of(CursorSynonyms.COMPLETED).forEach(completed);
-    } else if (ofWords != null) {
-      ofWords.forEach(given -> (given.isOfStart ? completed : found).accept(given.synonym));
+    } else if (hasWords) {
+      ofRules.forEach(found, completed, context);
     } else {
-      List<Given> all = new ArrayList<>();
-      rules.forEachOf(
-          query,
-          found
-              .andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym))
-              .andThen(synonym -> list(new Given(synonym, false), all)),
-          completed
-              .andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym))
-              .andThen(synonym -> list(new Given(synonym, true), all)),
+      ofRules.forEach(
+          found.andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym)),
+          completed.andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym)),
           context);
-      ofWords = all.size() < MAX_LISTED ? all : null;
+      hasWords = true;
     }
   }
 
   /** As {@link Synonyms#forEachOfParts}. */
   void forEachOfParts(Consumer<PartSynonym> found) {
-    if (rules == null) {
+    if (ofRules == null) {
       kept.forEachOfParts(found);
-    } else if (ofParts != null) {
-      ofParts.forEach(found);
     } else {
-      List<PartSynonym> all = new ArrayList<>();
-      rules.forEachOfParts(query, found.andThen(kept::add).andThen(one -> list(one, all)), context);
-      ofParts = all.size() < MAX_LISTED ? all : null;
+      ofRules.forEachOfParts(hasParts ? found : found.andThen(kept::add), context);
+      hasParts = true;
     }
   }
 
   /** As {@link Synonyms#forEachDespiteTypos}. */
   void forEachDespiteTypos(ObjIntConsumer<Synonym> found) {
-    if (rules == null) {
+    if (ofRules == null) {
       kept.forEachDespiteTypos(found);
       return;
     }
-    rules.forEachDespiteTypos(
-        query,
+    ofRules.forEachDespiteTypos(
         (synonym, unknown) -> {
           kept.add(unknown, synonym);
           found.accept(synonym, unknown);
@@ -105,15 +90,9 @@ final class QuerySynonyms {
    * @param typos whether the request allows them
    */
   CursorSynonyms forCursor(boolean typos) {
-    Synonyms present = rules;
+    FoundSynonyms present = ofRules;
     return present == null || hasTypos || !typos
         ? kept
-        : kept.withTypos(found -> present.forEachDespiteTypos(query, found, context));
-  }
-
-  private static <T> void list(T one, List<T> all) {
-    if (all.size() < MAX_LISTED) {
-      all.add(one);
-    }
+        : kept.withTypos(found -> present.forEachDespiteTypos(found, context));
   }
 }

@@ -2,6 +2,8 @@ package tessera.index.search.request;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
@@ -83,7 +85,9 @@ public record MatchOptions(
   void addTo(Fingerprint fingerprint, ParsedQuery query) {
     fingerprint.add((typos ? 1 : 0) | (most ? 2 : 0) | (synonyms ? 0 : 4));
     if (prefix || typos) {
-      fingerprint.add(query.words().stream().map(word -> new BytesRef(word.typed())).toList());
+      List<BytesRef> typed = new ArrayList<>(query.words().size());
+      query.words().forEach(word -> typed.add(new BytesRef(word.typed())));
+      fingerprint.add(typed);
       QueryWord unfinished = query.unfinished();
       fingerprint.add(unfinished == null ? 0 : unfinished.typed().hashCode());
       if (shopper && prefix && typos) {
