@@ -1,6 +1,7 @@
 package tessera.index.text;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,9 @@ public final class SoughtWords {
 
   /** A bit for a hash of each anchor. */
   private final long[] anchors = new long[Long.SIZE];
+
+  /** By the first letter of an English stem, a bit for each second letter of its words. */
+  private final int[] englishOpenings = new int[Integer.SIZE];
 
   private boolean hasStems;
   private boolean hasWordWithoutAnchor;
@@ -51,6 +55,13 @@ public final class SoughtWords {
     return hasStems;
   }
 
+  /** False if the run of ASCII letters in a range surely has none of the stems. */
+  boolean mayHaveStem(String text, int from, int to, Language language) {
+    return language != Language.ENGLISH
+        || to - from < 2
+        || (englishOpenings[text.charAt(from) % Integer.SIZE] >>> text.charAt(from + 1) & 1) != 0;
+  }
+
   /** False if, stems aside, the rules surely give a range of a text none of them. */
   boolean mayBeIn(String text, int from, int to) {
     for (int at = from, last = 0; at < to; at++) {
@@ -74,9 +85,21 @@ public final class SoughtWords {
   private void addAnchors(String word) {
     if (Language.isStem(word)) {
       hasStems = true;
+      addEnglishOpening(word);
     } else if (word.isEmpty() || word.charAt(0) < 0x80) {
       addAnchor(word);
       Plurals.otherOpenings(word, this::addAnchor);
+    }
+  }
+
+  /** Porter's stemmer keeps a word's first letter, and its second unless that ends the stem. */
+  private void addEnglishOpening(String stem) {
+    int first = Language.ENGLISH.stemMark().length();
+    if (stem.length() <= first) {
+      Arrays.fill(englishOpenings, -1);
+    } else {
+      englishOpenings[stem.charAt(first) % Integer.SIZE] |=
+          stem.length() > first + 2 ? 1 << stem.charAt(first + 1) : -1;
     }
   }
 

@@ -86,23 +86,25 @@ final class StretchTracer extends Stretches {
   }
 
   private void keepIfPromising(int from, int to, boolean isPlain) {
-    boolean seeksStems = rules.language != null && sought.hasStems();
-    if ((seeksStems && isPlain)
-        || sought.mayBeIn(shown, from, to)
-        || (seeksStems && mayHaveStem(from, to))) {
+    Language language = sought.hasStems() ? rules.language : null;
+    if (sought.mayBeIn(shown, from, to)
+        || (language != null
+            && (isPlain
+                ? sought.mayHaveStem(shown, from, to, language)
+                : mayHaveStem(from, to, language)))) {
       ranges.append(from);
       ranges.append(to);
     }
   }
 
   /** Takes ASCII with no apostrophe, in which only a run of letters alone has stems. */
-  private boolean mayHaveStem(int from, int to) {
+  private boolean mayHaveStem(int from, int to, Language language) {
     for (int start = from, end; start < to; start = end + 1) {
       boolean hasDigit = false;
       for (end = start; end < to && Character.isLetterOrDigit(shown.charAt(end)); end++) {
         hasDigit |= Ascii.isDigit(shown.charAt(end));
       }
-      if (!hasDigit && start < end && hasSought(TRACED.of(shown, start, end, rules, tracing))) {
+      if (!hasDigit && start < end && sought.mayHaveStem(shown, start, end, language) && hasSought(TRACED.of(shown, start, end, rules, tracing))) {
         return true;
       }
     }

@@ -17,7 +17,7 @@ class StretchTracerTest {
       List.of(
           """
           5 007 10 5.50 5,5 1,299.50 1.000 .177 1/2 1-1/2 000 16 GB x X cm ft inch S24 plus PLUS \
-          table Tables mice Men's women feet fries elves knives wives lives ads saying Wi-Fi C# H&M \
+          table Tables mice Men's women feet fries elves knives wives lives ads saying ay ies icing Wi-Fi C# H&M \
           & ( ) , . - / _ ^ | ; : iPhone13 WW90T554DAW m8x20 usb3.0 A0123 30x40 Lederjacke baeume \
           dell'acqua " ' + * ` Kopfhörer ½ × 防水 👍🏽 ² ™ İ é\
           """
@@ -29,7 +29,7 @@ class StretchTracerTest {
   void aSoughtWordOrStartIsFoundWhereTheWholeTextHasIt() {
     for (int round = 0; round < ROUNDS; round++) {
       Analysis analysis = new Analysis(3 + random.nextInt(Analysis.VERSION - 2), List.of());
-      Language language = random.nextInt(3) == 0 ? null : anyOf(List.of(Language.values()));
+      Language language = language();
       String text = text();
       WordOffsets whole = new WordOffsets(text, text.length(), language, analysis);
       for (String word : whole.words()) {
@@ -48,7 +48,7 @@ class StretchTracerTest {
   void aTextHasAFiltersWordIfItIsIndexedByThat() {
     for (int round = 0; round < ROUNDS; round++) {
       Analysis analysis = new Analysis(1 + random.nextInt(Analysis.VERSION), List.of());
-      Language language = random.nextInt(3) == 0 ? null : anyOf(List.of(Language.values()));
+      Language language = language();
       String text = text() + anyOf(List.of("", "", " <p>red &amp; <b>bl</b>ue"));
       Set<String> held = new HashSet<>();
       analysis.indexWords(text, language, word -> held.add(word.utf8ToString()));
@@ -92,6 +92,14 @@ class StretchTracerTest {
       offsets.spansOf(word).forEach(span -> places.add(word + " at " + span));
     }
     return places;
+  }
+
+  private @Nullable Language language() {
+    return switch (random.nextInt(3)) {
+      case 0 -> null;
+      case 1 -> Language.ENGLISH;
+      default -> anyOf(List.of(Language.values()));
+    };
   }
 
   private String text() {
