@@ -62,8 +62,6 @@ final class SynonymTable {
 
   final RuleWords words;
 
-  final WordMemo<FoundSynonyms> ofPopularQueries = new WordMemo<>(1 << 12);
-
   /** By word and whether it is unfinished: whether some part of a split of it has a synonym. */
   final WordMemo<Boolean> partsWithSynonyms = new WordMemo<>(1 << 14);
 

@@ -86,15 +86,6 @@ public final class Synonyms {
     return fingerprint;
   }
 
-  /** Those of a query with this text, which other searches may share. */
-  public FoundSynonyms shared(String text, ParsedQuery query) {
-    FoundSynonyms shared =
-        query.words().isEmpty() || table().isEmpty()
-            ? null
-            : table().ofPopularQueries.of(text, query, _ -> new FoundSynonyms(this, query));
-    return new FoundSynonyms(this, query, shared);
-  }
-
   /**
    * Gives the synonyms of a query's phrases one at a time, since a long query may have millions.
    * They share their texts, and may be repeated. Rules are not chained.

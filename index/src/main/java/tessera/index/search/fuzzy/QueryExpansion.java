@@ -90,7 +90,7 @@ final class QueryExpansion {
     synonymForms =
         new SynonymForms(terms, this.query.forms(), typoFinder, census, holders, context);
     Synonyms rules = matchOptions.synonyms() ? view.synonyms() : Synonyms.NONE;
-    synonyms = new QuerySynonyms(query, rules, ofCursor, context);
+    synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
     synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
     int ofWords = alternativeCount;

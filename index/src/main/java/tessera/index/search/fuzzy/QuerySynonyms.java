@@ -1,13 +1,13 @@
 package tessera.index.search.fuzzy;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.request.CursorSynonyms;
-import tessera.index.search.request.Query;
-import tessera.index.segment.SearchCaches;
-import tessera.index.text.FoundSynonyms;
+import tessera.index.text.ParsedQuery;
 import tessera.index.text.PartSynonym;
 import tessera.index.text.Synonym;
 import tessera.index.text.Synonyms;
@@ -17,65 +17,80 @@ import tessera.index.text.Synonyms;
  * else those of the rules, which are then kept for the next cursor.
  */
 final class QuerySynonyms {
+  /** A long query that repeats a phrase may have millions. */
+  private static final int MAX_LISTED = 256;
+
   private final CursorSynonyms kept;
   private final SearchContext context;
+  private final ParsedQuery query;
 
-  /** Null if the rules have changed. */
-  private final @Nullable FoundSynonyms ofRules;
+  /** Null if they have changed. */
+  private final @Nullable Synonyms rules;
 
-  // The kinds that have been kept.
-  private boolean hasWords;
-  private boolean hasParts;
   private boolean hasTypos;
 
+  // What the rules gave when they were first asked, unless it was too much.
+  private @Nullable List<Given> ofWords;
+  private @Nullable List<PartSynonym> ofParts;
+
+  private record Given(Synonym synonym, boolean isOfStart) {}
+
   QuerySynonyms(
-      Query query, Synonyms rules, @Nullable CursorSynonyms ofCursor, SearchContext context) {
+      ParsedQuery query, Synonyms rules, @Nullable CursorSynonyms ofCursor, SearchContext context) {
     this.context = context;
+    this.query = query;
     if (ofCursor != null && ofCursor.areAll() && !ofCursor.areOf(rules.fingerprint())) {
-      ofRules = null;
+      this.rules = null;
       kept = ofCursor;
     } else {
-      ofRules =
-          SearchCaches.ARE_ON
-              ? rules.shared(query.text(), query.parsed())
-              : new FoundSynonyms(rules, query.parsed());
+      this.rules = rules;
       kept = new CursorSynonyms(rules.fingerprint());
     }
   }
 
   /** As {@link Synonyms#forEachOf}. */
   void forEach(Consumer<Synonym> found, Consumer<Synonym> completed) {
-    if (ofRules == null) {
+    if (rules == null) {
       kept.of(CursorSynonyms.AS_TYPED).forEach(found);
       kept.of(CursorSynonyms.COMPLETED).forEach(completed);
-    } else if (hasWords) {
-      ofRules.forEach(found, completed, context);
+    } else if (ofWords != null) {
+      ofWords.forEach(given -> (given.isOfStart ? completed : found).accept(given.synonym));
     } else {
-      ofRules.forEach(
-          found.andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym)),
-          completed.andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym)),
+      List<Given> all = new ArrayList<>();
+      rules.forEachOf(
+          query,
+          found
+              .andThen(synonym -> kept.add(CursorSynonyms.AS_TYPED, synonym))
+              .andThen(synonym -> list(new Given(synonym, false), all)),
+          completed
+              .andThen(synonym -> kept.add(CursorSynonyms.COMPLETED, synonym))
+              .andThen(synonym -> list(new Given(synonym, true), all)),
           context);
-      hasWords = true;
+      ofWords = all.size() < MAX_LISTED ? all : null;
     }
   }
 
   /** As {@link Synonyms#forEachOfParts}. */
   void forEachOfParts(Consumer<PartSynonym> found) {
-    if (ofRules == null) {
+    if (rules == null) {
       kept.forEachOfParts(found);
+    } else if (ofParts != null) {
+      ofParts.forEach(found);
     } else {
-      ofRules.forEachOfParts(hasParts ? found : found.andThen(kept::add), context);
-      hasParts = true;
+      List<PartSynonym> all = new ArrayList<>();
+      rules.forEachOfParts(query, found.andThen(kept::add).andThen(one -> list(one, all)), context);
+      ofParts = all.size() < MAX_LISTED ? all : null;
     }
   }
 
   /** As {@link Synonyms#forEachDespiteTypos}. */
   void forEachDespiteTypos(ObjIntConsumer<Synonym> found) {
-    if (ofRules == null) {
+    if (rules == null) {
       kept.forEachDespiteTypos(found);
       return;
     }
-    ofRules.forEachDespiteTypos(
+    rules.forEachDespiteTypos(
+        query,
         (synonym, unknown) -> {
           kept.add(unknown, synonym);
           found.accept(synonym, unknown);
@@ -90,9 +105,15 @@ final class QuerySynonyms {
    * @param typos whether the request allows them
    */
   CursorSynonyms forCursor(boolean typos) {
-    FoundSynonyms present = ofRules;
+    Synonyms present = rules;
     return present == null || hasTypos || !typos
         ? kept
-        : kept.withTypos(found -> present.forEachDespiteTypos(found, context));
+        : kept.withTypos(found -> present.forEachDespiteTypos(query, found, context));
+  }
+
+  private static <T> void list(T one, List<T> all) {
+    if (all.size() < MAX_LISTED) {
+      all.add(one);
+    }
   }
 }

@@ -14,12 +14,10 @@ import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.SearchCaches;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.Tokens;
-import tessera.index.text.WordMemo;
 import tessera.index.text.WrittenWord;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,19 +25,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** Which listings match: all that a search and an export have in common. Immutable. */
 public final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
-
-  /** How a text is read. Popular ones are read once. */
-  private record Reading(Analysis analysis, boolean prefix) {
-    private static final WordMemo<ParsedQuery> POPULAR = new WordMemo<>(1 << 12);
-
-    ParsedQuery of(String text) {
-      return SearchCaches.ARE_ON ? POPULAR.of(text, this, this::parse) : parse(text);
-    }
-
-    private ParsedQuery parse(String text) {
-      return analysis.parse(text, prefix).withWordForId();
-    }
-  }
 
   private final Schema schema;
   private final String typed;
@@ -73,7 +58,7 @@ public final class Query {
             : QueryOperators.none(matchOptions.shopper() ? typed : given);
     text = operators.words();
 
-    parsed = new Reading(schema.analysis(), matchOptions.prefix()).of(text);
+    parsed = schema.analysis().parse(text, matchOptions.prefix()).withWordForId();
     words = new ArrayList<>(parsed.words().size());
     terms = new ArrayList<>(parsed.words().size());
     for (String word : new LinkedHashSet<>(parsed.forms())) {
