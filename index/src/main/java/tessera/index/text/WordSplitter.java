@@ -105,7 +105,32 @@ final class WordSplitter {
     return UNSPACED.contains(c) ? (isShort ? 0x4E00 : 0x20000) : (isShort ? 'a' : 0x10428);
   }
 
+  /** Null unless the text is short runs of ASCII letters and digits, and spaces. */
+  private static @Nullable List<TextPiece> splitAtSpaces(String folded) {
+    for (int at = 0, start = 0; at < folded.length(); at++) {
+      char c = folded.charAt(at);
+      start = c == ' ' ? at + 1 : start;
+      if (c != ' ' && (!(Ascii.isLetter(c) || Ascii.isDigit(c)) || at - start >= MAX_WORD_CHARS - 1)) {
+        return null;
+      }
+    }
+    WordSplitter splitter = new WordSplitter(folded);
+    for (int from = 0, to; from < folded.length(); from = to + 1) {
+      to = folded.indexOf(' ', from);
+      to = to < 0 ? folded.length() : to;
+      if (from < to) {
+        splitter.begin(Kind.WORD, from, to);
+      }
+    }
+    splitter.finish(folded.length());
+    return splitter.pieces;
+  }
+
   private static List<TextPiece> split(String folded, String shown, boolean cutsTokens) {
+    List<TextPiece> plain = splitAtSpaces(folded);
+    if (plain != null) {
+      return plain;
+    }
     WordSplitter splitter = new WordSplitter(folded);
     try (StandardTokenizer tokens = TOKENIZER.get()) {
       OffsetAttribute offsets = tokens.getAttribute(OffsetAttribute.class);
