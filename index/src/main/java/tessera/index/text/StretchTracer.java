@@ -104,7 +104,10 @@ final class StretchTracer extends Stretches {
       for (end = start; end < to && Character.isLetterOrDigit(shown.charAt(end)); end++) {
         hasDigit |= Ascii.isDigit(shown.charAt(end));
       }
-      if (!hasDigit && start < end && sought.mayHaveStem(shown, start, end, language) && hasSought(TRACED.of(shown, start, end, rules, tracing))) {
+      if (!hasDigit
+          && start < end
+          && sought.mayHaveStem(shown, start, end, language)
+          && hasSought(TRACED.of(shown, start, end, rules, tracing))) {
         return true;
       }
     }

@@ -167,7 +167,6 @@ public final class WordGuesses {
             .anyMatch(guess -> held.containsAll(guess.words()));
   }
 
-
   /** The same for those that an unfinished query is on the way to. */
   public static List<HalfTypedGuess> halfTyped(ParsedQuery query, Analysis analysis, Sieve sieve) {
     if (query.unfinished() == null) {

@@ -34,9 +34,7 @@ public final class WordMemo<V> {
     seen = new int[slotCount];
   }
 
-  /**
-   * @param rules whatever else decides the value
-   */
+  /** What is made of a text. The rules are whatever else decides that. */
   public V of(String text, Object rules, Function<String, V> make) {
     return of(text, 0, text.length(), rules, make);
   }

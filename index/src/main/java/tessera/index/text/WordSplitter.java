@@ -110,7 +110,8 @@ final class WordSplitter {
     for (int at = 0, start = 0; at < folded.length(); at++) {
       char c = folded.charAt(at);
       start = c == ' ' ? at + 1 : start;
-      if (c != ' ' && (!(Ascii.isLetter(c) || Ascii.isDigit(c)) || at - start >= MAX_WORD_CHARS - 1)) {
+      if (c != ' '
+          && (!(Ascii.isLetter(c) || Ascii.isDigit(c)) || at - start >= MAX_WORD_CHARS - 1)) {
         return null;
       }
     }

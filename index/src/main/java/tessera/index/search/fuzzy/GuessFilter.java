@@ -68,7 +68,9 @@ final class GuessFilter implements WordGuesses.Sieve {
   private List<Alternative> guessesAt(QueryWord word) {
     Analysis analysis = view.schema().analysis();
     AtomicReference<@Nullable Sifted> kept =
-        view.cache().get(OF_WORDS, () -> new WordMemo<>(1 << 14)).of(word.typed(), new Rules(analysis, word.word()), _ -> new AtomicReference<>());
+        view.cache()
+            .get(OF_WORDS, () -> new WordMemo<>(1 << 14))
+            .of(word.typed(), new Rules(analysis, word.word()), _ -> new AtomicReference<>());
     Sifted before = kept.get();
     if (before != null && lacksAll(before.lacked)) {
       return before.guesses;
