@@ -147,6 +147,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [What the primary writes into segment 6](segment-six.md)
 - [A second try at a shop's results page](results-page-cost.md)
 - [One executor for a results page](page-executor.md)
+- [Making matching cheaper](matching-speed.md)
 
 ## Serving, overload and warm-up
 

@@ -35,6 +35,10 @@ public final class SearchProfile {
     SEGMENTS,
     /** See {@link SearchContext#check}. */
     BATCHES,
+    /** Candidates that were tested against the lists of a query's words. */
+    GRADED,
+    /** How often a segment's matches came from an earlier search. */
+    RECALLED,
     FACETED,
     SCORED,
     HITS,

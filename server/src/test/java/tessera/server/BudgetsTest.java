@@ -76,7 +76,7 @@ class BudgetsTest extends ServerFixture {
     long searches = heap.searchBytes() + readers * HeapBudget.UNCOUNTED_SEARCH_BYTES;
     // A value takes an array's header, a reference, its first bytes and two slots beside its bytes.
     long facets = heap.facetBytes() + 44 * heap.facetValues();
-    long caches = facets + heap.matchCacheBytes() + heap.keptCountsBytes() + heap.recipeBytes();
+    long caches = facets + heap.keptCountsBytes() + heap.recipeBytes();
     long lasting = caches + heap.snapshotBytes() + Log.MAX_CACHED_BYTES;
     assertThat(heap.poolBytes() + http.unpooledBytes(heap) + searches + lasting)
         .isLessThan(heapMib < 32 << 10 ? heap.heapBytes() : heap.heapBytes() / 10 * 9);

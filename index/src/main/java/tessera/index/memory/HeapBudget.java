@@ -105,9 +105,9 @@ public record HeapBudget(long heapBytes) {
     return Integer.highestOneBit(Math.clamp(heapBytes >> 17, 1, 1 << 17));
   }
 
-  /** What common words have in common. */
+  /** The matches of recent queries. They lie off the heap, with a quarter as much for words. */
   public long matchCacheBytes() {
-    return Math.min(256 << 20, cacheBytes());
+    return Math.min(512 << 20, 2 * cacheBytes());
   }
 
   /** The distinct values in a facets' table. A node shares one, and a search may need its own. */

@@ -14,6 +14,9 @@ public final class DocMarks {
   /** So few docs are not worth a table. */
   private static final int FEW = 6;
 
+  /** Finding one doc without the table costs about as much as entering so many. */
+  private static final int DOCS_PER_SEARCHED = 12;
+
   private static final int SLOTS = 1 << 13;
 
   public final int[] marks;
@@ -70,29 +73,43 @@ public final class DocMarks {
     if (count <= FEW || list.isDense() || inRange > (long) READS_PER_PROBE * count) {
       list.mark(docs, count, marks, mark);
     } else {
-      enter();
       list.markByReading(docs[0], end, this, mark);
     }
   }
 
   /** The same for some {@linkplain PostingList postings}, in any order. */
   public void add(int[] postings, int from, int to, int mark) {
-    enter();
+    boolean hasTable = expect(to - from);
     for (int i = from; i < to; i++) {
       int doc = PostingList.docOf(postings[i]);
-      if (mayHave(doc) != 0) {
+      if (!hasTable || mayHave(doc) != 0) {
         add(doc, mark | PostingList.headlineBitOf(postings[i]));
       }
     }
   }
 
-  /** 0 if no doc here has these low 16 bits, and otherwise 1. */
+  /** Makes the table unless so few docs are to be looked up, and says whether there is one. */
+  boolean expect(int lookUps) {
+    if ((long) lookUps * DOCS_PER_SEARCHED >= count) {
+      enter();
+    }
+    return isEntered;
+  }
+
+  /** 0 if no doc here has these low 16 bits, and otherwise 1. It needs the table. */
   int mayHave(int doc) {
     return (int) (lowBits[(char) doc >>> 6] >>> doc) & 1;
   }
 
   /** Marks a doc, if it is here. */
   void add(int doc, int mark) {
+    if (!isEntered) {
+      int at = Arrays.binarySearch(docs, 0, count, doc);
+      if (at >= 0) {
+        marks[at] |= mark;
+      }
+      return;
+    }
     for (int at = slots[doc & (SLOTS - 1)]; at != 0; at = chains[at]) {
       if (docs[at - 1] == doc) {
         marks[at - 1] |= mark;

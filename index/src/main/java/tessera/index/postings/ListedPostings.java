@@ -103,6 +103,11 @@ public abstract sealed class ListedPostings extends Postings permits DensePostin
   }
 
   @Override
+  public final boolean isAllInHeadline() {
+    return headline == Headline.ALL;
+  }
+
+  @Override
   public final int keepHeadline(int[] batch, int count) {
     return switch (headline) {
       case NONE, KEYWORD -> 0;

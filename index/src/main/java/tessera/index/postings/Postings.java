@@ -65,6 +65,11 @@ public abstract sealed class Postings permits InlinePostings, ListedPostings {
   /** Whether any member has the word in a headline field. Never so for a keyword. */
   public abstract boolean hasHeadline();
 
+  /** True only if every member has the word in a headline field, as a stem's members do. */
+  public boolean isAllInHeadline() {
+    return false;
+  }
+
   /** Keeps the members that have the word in a headline field. */
   public abstract int keepHeadline(int[] batch, int count);
 

@@ -353,17 +353,24 @@ public final class SparsePostings extends ListedPostings {
   void markByReading(int from, int to, DocMarks marks, int mark) {
     int first = countBelow(from);
     int end = Math.min(size, countBelow(to));
+    if (!wide && end - first > MIN_LOADED_AHEAD) {
+      PrefetchBatch.keep(loadLines(membersOffset + 2L * first, membersOffset + 2L * end));
+    }
     int window = from >>> WINDOW_SHIFT;
     int windowEnd = wide ? end : countBelowWindow(window + 1);
     int[] likely = marks.members;
+    boolean hasTable = marks.expect(end - first);
     for (int start = first; start < end; start += likely.length) {
-      int count = decodeLikely(start, Math.min(end, start + likely.length), marks, likely);
+      int count = Math.min(end - start, likely.length);
+      if (hasTable) {
+        count = decodeLikely(start, start + count, marks, likely);
+      }
       for (int i = 0; i < count; i++) {
-        while (likely[i] >= windowEnd) {
+        int index = hasTable ? likely[i] : start + i;
+        while (index >= windowEnd) {
           windowEnd = countBelowWindow(++window + 1);
         }
-        int doc = (wide ? 0 : window << WINDOW_SHIFT) | member(likely[i]);
-        marks.add(doc, mark | headlineBit(likely[i]));
+        marks.add((wide ? 0 : window << WINDOW_SHIFT) | member(index), mark | headlineBit(index));
       }
     }
   }

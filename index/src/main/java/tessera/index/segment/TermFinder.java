@@ -153,6 +153,16 @@ public final class TermFinder {
     return TermLocation.open(location, dictionaries[segment].listContext());
   }
 
+  /** A bit for each of the first 64 segments in which a term has been found. */
+  public long segmentsWith(int term) {
+    long found = 0;
+    for (int segment = 0; segment < Math.min(Long.SIZE, dictionaries.length); segment++) {
+      found |=
+          (TermLocation.isPresent(locations[segment * terms.length + term]) ? 1L : 0) << segment;
+    }
+    return found;
+  }
+
   /** About what share of the listings have a term. It is 0 if that is not known: most are rare. */
   public float likelyShare(int term) {
     for (int segment = 0; segment < columns.length; segment++) {

@@ -25,6 +25,9 @@ public final class RankOrder {
   private static final int MAX_FIRST_CANDIDATES = 600;
   private static final int MAX_FIRST_RATIO = 8;
 
+  /** Fewer matches are a worse guide to the rest than their plans are. */
+  private static final int MIN_SAMPLE = 10;
+
   /** A round goes at most this much deeper than the last, since few matches are a poor guide. */
   private static final double MAX_GROWTH = 24;
 
@@ -200,8 +203,31 @@ public final class RankOrder {
     return Math.min(MAX_GROWTH, (wanted + 2 * doubt) / rate);
   }
 
-  /** The share of all listings in which the plans expect so many matches. */
-  private static double firstShare(List<Matches> parts, int wanted) {
+  /** The share of all listings in which to expect so many matches. */
+  private double firstShare(List<Matches> parts, int wanted) {
+    // Words that are typed together meet far more often than their plans expect.
+    Segment first = parts.getFirst().segment();
+    int seen = 0;
+    double rate = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      Matches part = parts.get(i);
+      if (part.knownCount() > 0 && part.segment().equals(first)) {
+        seen += part.knownCount();
+        rate += (double) part.knownCount() / (part.frontier() - part.plan.start());
+      }
+    }
+    if (seen < MIN_SAMPLE) {
+      return plannedShare(parts, wanted);
+    }
+    long docs = 0;
+    for (int i = 0; i < view.segments().size(); i++) {
+      docs += view.segments().get(i).segment().size();
+    }
+    return (wanted + 2 * Math.sqrt(wanted)) * (1 + 1 / Math.sqrt(seen)) / (rate * (double) docs);
+  }
+
+  /** The same, by the plans alone. */
+  private static double plannedShare(List<Matches> parts, int wanted) {
     double candidates = 1;
     double matches = 0;
     for (int i = 0; i < parts.size(); i++) {

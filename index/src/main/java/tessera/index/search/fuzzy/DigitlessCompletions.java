@@ -5,6 +5,7 @@ import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import tessera.index.postings.Postings;
+import tessera.index.search.plan.MatchKey;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.WordIterator;
@@ -30,6 +31,11 @@ final class DigitlessCompletions extends WordExpansion {
 
   void addTo(SoughtWords sought) {
     starts.forEach(start -> sought.addStart(start.utf8ToString()));
+  }
+
+  void spell(MatchKey.Builder spelling) {
+    spelling.add(starts.size());
+    starts.forEach(start -> spelling.add(start.bytes, start.offset, start.length));
   }
 
   @Override

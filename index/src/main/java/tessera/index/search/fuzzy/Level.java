@@ -1,11 +1,15 @@
 package tessera.index.search.fuzzy;
 
-import java.nio.IntBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
+import tessera.index.search.plan.Quorum;
+import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
 import tessera.index.search.plan.WordClause;
 
@@ -26,7 +30,12 @@ final class Level implements WordClause {
   /** Testing a doc that a filter has listed costs about as much as reading so many members. */
   private static final int READS_PER_TEST = 24;
 
+  // A level of which so many are known, so close together, is read on without grades if it can be.
+  private static final int MIN_OF_LARGE = 4_096;
+  private static final long DOCS_PER_MEMBER_OF_LARGE = 400;
+
   private static final int NEARBY = 8;
+  private static final int HEADER_INTS = 4;
 
   final int number;
   final int bestGrade;
@@ -40,6 +49,17 @@ final class Level implements WordClause {
   private int[] grades = NONE;
   private int count;
   private int frontier;
+
+  private @Nullable BestBeyond best;
+
+  /** See {@link Levels#unionsOfQuorum}. */
+  private @Nullable List<UnionPostings> ungraded;
+
+  /** What {@link Levels#costOf} has given in this search or an earlier one, or -1. */
+  private int cost = -1;
+
+  /** Whether an earlier search has found its first docs, so that it may need no list. */
+  private boolean isRecalled;
 
   Level(Levels levels, int number, int segmentSize) {
     this.levels = levels;
@@ -57,6 +77,23 @@ final class Level implements WordClause {
     return count;
   }
 
+  boolean isRecalled() {
+    return isRecalled;
+  }
+
+  boolean isComplete() {
+    return frontier == segmentSize;
+  }
+
+  /** That of the best known doc. */
+  int leastGrade() {
+    int least = Grade.ANY;
+    for (int i = 0; i < count; i++) {
+      least = Math.min(least, grades[i]);
+    }
+    return least;
+  }
+
   /** Whether it has more docs to find, and room for them. */
   boolean isOpen() {
     return frontier < segmentSize && count < MAX_REMEMBERED;
@@ -71,7 +108,8 @@ final class Level implements WordClause {
     if (frontier == segmentSize) {
       return count;
     }
-    long tests = levels.costOf(this) * (segmentSize - frontier) / segmentSize / READS_PER_TEST;
+    cost = cost >= 0 && isRecalled ? cost : (int) Math.min(Integer.MAX_VALUE, levels.costOf(this));
+    long tests = (long) cost * (segmentSize - frontier) / segmentSize / READS_PER_TEST;
     return Math.clamp(Math.max(likelySize(), tests), 1, segmentSize);
   }
 
@@ -82,17 +120,27 @@ final class Level implements WordClause {
 
   @Override
   public boolean isGauged() {
-    return levels.areGauged();
+    return isRecalled || levels.areGauged();
   }
 
   @Override
   public boolean mayHaveHeadline() {
-    return levels.mayHaveHeadline();
+    if (frontier == segmentSize) {
+      return leastGrade() == Grade.IN_HEADLINE;
+    }
+    return isRecalled || levels.mayHaveHeadline();
   }
 
   @Override
   public int read(int from, int to, int want, DocBatch batch) {
-    return readGraded(from, to, want, worstGrade, batch);
+    boolean isLarge =
+        from >= frontier && count >= MIN_OF_LARGE && count * DOCS_PER_MEMBER_OF_LARGE > frontier;
+    if (isLarge && ungraded == null) {
+      ungraded = levels.unionsOfQuorum(this);
+    }
+    return isLarge && ungraded != null && !ungraded.isEmpty()
+        ? Quorum.read(ungraded, Math.max(0, number), (double) count / frontier, from, to, batch)
+        : readGraded(from, to, want, worstGrade, batch);
   }
 
   /** As {@link #read}, for those of a grade or better. The aside's scores get their grades. */
@@ -100,18 +148,23 @@ final class Level implements WordClause {
     if (from == frontier && worst >= worstGrade && isOpen()) {
       levels.extend(this, to, want, batch);
     }
-    int next;
+    int bound = Math.min(worst, worstGrade);
     if (from < frontier) {
-      next = batch.copy(docs, count, from, Math.min(to, frontier), want);
-      int first = batch.count == 0 ? 0 : indexOf(batch.docs[0], 0);
-      System.arraycopy(grades, first, batch.aside().scores, 0, batch.count);
-      if (worst >= worstGrade) {
-        return next;
+      int next = batch.copyScored(docs, grades, count, from, Math.min(to, frontier), want);
+      if (bound < worstGrade) {
+        batch.keepScoring(bestGrade, bound);
       }
-    } else {
-      next = levels.readBeyond(this, from, to, want, Math.min(worst, worstGrade), batch);
+      return next;
     }
-    batch.keepScoring(bestGrade, Math.min(worst, worstGrade));
+    int known = best == null ? from : best.read(from, to, want, bound, batch);
+    int next = known > from ? known : levels.readBeyond(this, from, to, want, bound, batch);
+    batch.keepScoring(bestGrade, bound);
+    if (known == from && bound < worstGrade && levels.isKept) {
+      best = best == null ? new BestBeyond() : best;
+      if (best.add(from, next, bound, batch)) {
+        levels.remember(number != EXACT, number == EXACT);
+      }
+    }
     return next;
   }
 
@@ -191,20 +244,34 @@ final class Level implements WordClause {
     advance(count + taken, next);
   }
 
-  int encodedLength() {
-    return 2 + 2 * count;
+  /** Takes it as known that there is no doc past the frontier. */
+  void close() {
+    advance(count, segmentSize);
   }
 
-  void writeTo(IntBuffer out) {
-    out.put(count).put(docs, 0, count).put(grades, 0, count).put(frontier);
+  /** Returns false if it cannot be written. */
+  boolean writeTo(IntsRefBuilder out) {
+    out.append(frontier);
+    out.append(cost);
+    out.append(count);
+    out.append(best == null ? 0 : 1);
+    return (count == 0 || PackedMatches.write(docs, grades, count, out))
+        && (best == null || best.writeTo(out));
   }
 
-  /** Starts from what another search has written. */
-  void readFrom(IntBuffer in) {
-    int known = in.get();
-    docs = new int[known];
-    grades = new int[known];
-    advance(known, in.get(docs).get(grades).get());
+  /** Starts from what another search has written at an index, and returns the index after that. */
+  int readFrom(int[] ints, int index) {
+    cost = ints[index + 1];
+    advance(ints[index + 2], ints[index]);
+    isRecalled = frontier > 0;
+    int next = index + HEADER_INTS;
+    if (count > 0) {
+      docs = new int[count];
+      grades = new int[count];
+      next = PackedMatches.read(ints, next, docs, grades);
+    }
+    best = ints[index + 3] == 0 ? null : new BestBeyond();
+    return best == null ? next : best.readFrom(ints, next);
   }
 
   private void advance(int known, int next) {

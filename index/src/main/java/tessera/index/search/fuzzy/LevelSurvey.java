@@ -1,13 +1,12 @@
 package tessera.index.search.fuzzy;
 
-import java.util.function.Supplier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.MatchCache;
+import tessera.index.search.plan.MatchCache.Shelf;
+import tessera.index.search.plan.MatchKey;
 import tessera.index.search.request.MatchOptions;
-import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.SearchCaches;
-import tessera.index.segment.Segment;
 
 /**
  * What the {@link Levels} of one search's segments share. From the docs read so far it guesses how
@@ -26,17 +25,13 @@ final class LevelSurvey {
   /** Of a larger level, about so many of the first are kept: enough for a count and its facets. */
   private static final int KEPT_OF_LARGE = 1_400;
 
-  /** A smaller one is quickly read, and soon merged away. */
-  private static final int MIN_CACHED_SEGMENT = 4_096;
-
   private static final int MIN_DOCS_TO_READ = 1 << 10;
 
   /** A search box seldom shows many hits, or counts them. */
   private static final int LESS_FOR_A_KEYSTROKE = 16;
 
-  private final IndexView view;
-  private final Supplier<long[]> wording;
-  private final boolean most;
+  private final SoughtTerms terms;
+  private final List<QueryTerm> words;
 
   /** Once a word is given up, more are until so many listings match. */
   private final int wanted;
@@ -49,19 +44,22 @@ final class LevelSurvey {
   private final long[] found;
   private final long[] read;
 
-  private long @Nullable [] exactWording;
-  private long @Nullable [] nearWording;
+  // Each is made on first use, unless its key is too long.
+  private @Nullable Shelf exactShelf;
+  private @Nullable Shelf nearShelf;
+  private boolean hasExactShelf;
+  private boolean hasNearShelf;
 
-  LevelSurvey(IndexView view, int wordCount, MatchOptions options, Supplier<long[]> wording) {
-    this.view = view;
-    this.wording = wording;
-    most = options.most();
+  LevelSurvey(SoughtTerms terms, List<QueryTerm> words, MatchOptions options) {
+    this.terms = terms;
+    this.words = words;
+    int wordCount = words.size();
     wanted = Math.max(MatchTiers.ENOUGH, options.candidates(wordCount));
     int divisor = options.prefix() && options.candidates(wordCount) == 0 ? LESS_FOR_A_KEYSTROKE : 1;
     maxKept = MAX_KEPT / divisor;
     keptOfLarge = KEPT_OF_LARGE / divisor;
     long docs = 0;
-    for (LiveSegment live : view.segments()) {
+    for (LiveSegment live : terms.view.segments()) {
       docs += live.segment().size();
     }
     docCount = docs;
@@ -69,26 +67,18 @@ final class LevelSurvey {
     read = new long[wordCount + 1];
   }
 
-  MatchCache cache() {
-    return MatchCache.of(view);
+  /** That of the exact level in the cache. Null if it is not to be kept. */
+  @Nullable Shelf exactShelf() {
+    exactShelf = hasExactShelf ? exactShelf : shelfOf(MatchKey.Kind.EXACT_LEVEL);
+    hasExactShelf = true;
+    return exactShelf;
   }
 
-  /** That of a segment's exact level in the cache. Null if it is not to be kept. */
-  long @Nullable [] keyOfExact(Segment segment) {
-    if (!isWorthKeeping(segment)) {
-      return null;
-    }
-    exactWording = exactWording == null ? wording.get() : exactWording;
-    return keyOf(segment, 0, exactWording);
-  }
-
-  /** The same for its other levels. */
-  long @Nullable [] keyOfNear(Segment segment) {
-    if (!isWorthKeeping(segment)) {
-      return null;
-    }
-    nearWording = nearWording == null ? wording.get() : nearWording;
-    return keyOf(segment, most ? wanted : 1, nearWording);
+  /** That of the other levels, once it is decided which typos count. */
+  @Nullable Shelf nearShelf() {
+    nearShelf = hasNearShelf ? nearShelf : shelfOf(MatchKey.Kind.NEAR_LEVELS);
+    hasNearShelf = true;
+    return nearShelf;
   }
 
   /** Hears how many of some more docs are of a level. */
@@ -126,18 +116,15 @@ final class LevelSurvey {
     return matches < MIN_SAMPLE ? matches : matches * docCount / read[level + 1];
   }
 
-  private static boolean isWorthKeeping(Segment segment) {
-    return SearchCaches.ARE_ON
-        && segment.size() >= MIN_CACHED_SEGMENT
-        && segment.bytes().isLasting();
-  }
-
-  private static long @Nullable [] keyOf(Segment segment, int kind, long[] words) {
-    long[] key = new long[2 + words.length];
-    key[0] = segment.serial();
-    // Negative, as no list's address is.
-    key[1] = ~kind;
-    System.arraycopy(words, 0, key, 2, words.length);
-    return words.length == 0 ? null : key;
+  private @Nullable Shelf shelfOf(MatchKey.Kind kind) {
+    MatchKey.Builder spelling = MatchKey.of(kind);
+    for (QueryTerm word : words) {
+      spelling.add(word.exact.key());
+      if (kind == MatchKey.Kind.NEAR_LEVELS) {
+        word.spellInexact(spelling, words);
+      }
+    }
+    MatchKey key = spelling.build();
+    return key == null ? null : MatchCache.ofQueries(terms.view).shelf(key, terms.view.segments());
   }
 }

@@ -1,12 +1,14 @@
 package tessera.index.search.fuzzy;
 
-import java.nio.IntBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
+import tessera.index.SearchProfile;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.MatchCache;
+import tessera.index.search.plan.Quorum;
 import tessera.index.search.plan.Sieve;
 import tessera.index.search.plan.UnionPostings;
 
@@ -27,7 +29,11 @@ final class Levels {
 
   private final SegmentTerms terms;
   private final SearchContext context;
+  private final DocBatch batch;
   private final int segmentSize;
+
+  /** Whether later searches are to have what is found. */
+  final boolean isKept;
 
   /** Null unless a plan reads it. */
   private @Nullable Level exact;
@@ -37,9 +43,9 @@ final class Levels {
 
   private boolean hasSurveyed;
 
-  // Null unless later searches are to have what is found.
-  private long @Nullable [] keyOfExact;
-  private long @Nullable [] keyOfNear;
+  // Whether this search has found more than it had recalled.
+  private boolean hasExactNews;
+  private boolean hasNearNews;
 
   /** Those made so far, which have learnt from what they have read. */
   private final List<Demand> demands = new ArrayList<>(2);
@@ -54,32 +60,49 @@ final class Levels {
     this.survey = survey;
     this.context = context;
     grader = new Grader(terms, batch.aside());
+    this.batch = batch;
     segmentSize = terms.live.segment().size();
+    isKept = MatchCache.serves(terms.live.segment());
   }
 
   Level exact() {
     if (exact == null) {
       exact = new Level(this, Level.EXACT, segmentSize);
-      keyOfExact = recall(survey.keyOfExact(terms.live.segment()), exact);
+      int[] entry = isKept ? recall(survey.exactShelf()) : null;
+      if (entry != null) {
+        var _ = exact.readFrom(entry, 0);
+      }
     }
     return exact;
   }
 
-  /** The first is asked for before the others, if at all. It may overwrite the batch. */
-  Level near(int missing, DocBatch batch) {
+  /** As far as it is known, once it is decided which typos count. */
+  Level known(int missing) {
     if (near.length == 0) {
       near = new Level[terms.wordCount()];
-      Arrays.setAll(near, number -> new Level(this, number, segmentSize));
-      keyOfNear = recall(survey.keyOfNear(terms.live.segment()), near);
+      for (int number = 0; number < near.length; number++) {
+        near[number] = new Level(this, number, segmentSize);
+      }
+      int[] entry = isKept ? recall(survey.nearShelf()) : null;
+      for (int number = 0, at = 0; entry != null && number < near.length; number++) {
+        at = near[number].readFrom(entry, at);
+      }
     }
-    Level level = near[missing];
+    return near[missing];
+  }
+
+  /** The same, after a first look at it. It may overwrite the batch. */
+  Level near(int missing) {
+    Level level = known(missing);
+    if (level.isRecalled()) {
+      return level;
+    }
     if (missing > 0 && !hasSurveyed) {
       hasSurveyed = true;
       readLikelyLevels(Math.max(missing, near.length - terms.presentPlaces().length), batch);
     }
     if (level.isOpen() && missing < near.length - terms.presentPlaces().length) {
-      batch.count = 0;
-      level.take(batch, segmentSize);
+      close(level);
     } else if (level.isOpen() && terms.areGauged(true) && costOf(level) < MIN_COST_OF_PASS) {
       // Most such levels are empty, and then need no plan.
       extend(level, segmentSize, DocBatch.CAPACITY, batch);
@@ -87,9 +110,10 @@ final class Levels {
     return level;
   }
 
-  /** One that {@link #near} has given. */
-  Level known(int missing) {
-    return near[missing];
+  /** Hears that a level has no more docs. */
+  void close(Level level) {
+    level.close();
+    remember(level.number >= 0, level.number < 0);
   }
 
   /** Moves a level's frontier on, about as far as a doc or by so many members. */
@@ -116,6 +140,15 @@ final class Levels {
     // Once a page is full, few docs pass however many are read.
     int wanted = worst < level.worstGrade ? Math.max(want, DocBatch.CAPACITY / 8) : want;
     return read(demand(worst, level.number == Level.EXACT), from, to, wanted, batch);
+  }
+
+  /** The words by which a {@link Quorum} can list a level, or none if it cannot. */
+  List<UnionPostings> unionsOfQuorum(Level level) {
+    List<UnionPostings> words = new ArrayList<>(terms.wordCount());
+    for (int word = 0; word < terms.wordCount() && level.number != 0; word++) {
+      words.add(level.number < 0 ? terms.exact(word) : terms.loose(word));
+    }
+    return Quorum.suits(words, Math.max(0, level.number)) ? words : List.of();
   }
 
   /** See {@link Sieve#cost}. */
@@ -185,6 +218,7 @@ final class Levels {
   private int read(Demand demand, int from, int to, int want, DocBatch batch) {
     context.check();
     int next = demand.sieve.read(from, to, want, batch);
+    context.profile().add(SearchProfile.Count.GRADED, batch.count);
     batch.count =
         grader.keep(batch.docs, batch.aside().scores, batch.count, demand.worst, demand.sieve);
     return next;
@@ -222,36 +256,38 @@ final class Levels {
     return new Sieve(words, enough, worst == Grade.IN_HEADLINE, List.of(), segmentSize);
   }
 
-  /** Takes what earlier searches have found, and returns the key if more is to be kept. */
-  private long @Nullable [] recall(long @Nullable [] key, Level... levels) {
-    int[] kept = key == null ? null : survey.cache().numbersOf(key);
-    if (kept != null && kept.length > 0) {
-      IntBuffer in = IntBuffer.wrap(kept);
-      for (Level level : levels) {
-        level.readFrom(in);
-      }
-    }
-    return kept == null ? null : key;
+  private int @Nullable [] recall(MatchCache.@Nullable Shelf shelf) {
+    int[] entry = shelf == null ? null : shelf.get(terms.live.segment());
+    context.profile().add(SearchProfile.Count.RECALLED, entry == null ? 0 : 1);
+    return entry;
   }
 
-  private void remember(boolean ofNear, boolean ofExact) {
-    if (ofNear && keyOfNear != null) {
-      survey.cache().put(keyOfNear, encode(near));
+  /** Has what is known of some levels kept, once the search has ended. */
+  void remember(boolean ofNear, boolean ofExact) {
+    if (isKept && (ofNear || ofExact) && !hasNearNews && !hasExactNews) {
+      batch.keepLater(this::keep);
     }
-    if (ofExact && keyOfExact != null && exact != null) {
-      survey.cache().put(keyOfExact, encode(exact));
+    hasNearNews |= ofNear;
+    hasExactNews |= ofExact;
+  }
+
+  private void keep() {
+    if (hasNearNews) {
+      keep(survey.nearShelf(), near);
+    }
+    if (hasExactNews && exact != null) {
+      keep(survey.exactShelf(), exact);
     }
   }
 
-  private static int[] encode(Level... levels) {
-    int length = 0;
+  private void keep(MatchCache.@Nullable Shelf shelf, Level... levels) {
+    IntsRefBuilder entry = batch.aside().emptyPool();
+    boolean isWritten = shelf != null;
     for (Level level : levels) {
-      length += level.encodedLength();
+      isWritten = isWritten && level.writeTo(entry);
     }
-    IntBuffer out = IntBuffer.allocate(length);
-    for (Level level : levels) {
-      level.writeTo(out);
+    if (shelf != null && isWritten) {
+      shelf.put(terms.live.segment(), entry.ints(), entry.length());
     }
-    return out.array();
   }
 }

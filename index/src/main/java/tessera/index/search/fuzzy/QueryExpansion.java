@@ -38,12 +38,8 @@ final class QueryExpansion {
 
   private static final int ALTERNATIVES_PER_YIELD_POINT = 256;
 
-  private static final int MAX_WORDING_CHARS = 256;
-  private static final int CHARS_PER_LONG = Long.SIZE / Character.SIZE;
-
   private final IndexView view;
   private final SoughtTerms terms;
-  private final Query request;
   private final ParsedQuery query;
   private final MatchOptions matchOptions;
   private final QuerySynonyms synonyms;
@@ -67,7 +63,6 @@ final class QueryExpansion {
   private final Set<QueryTerm> doubted = new HashSet<>();
 
   private @Nullable Boolean widened;
-  private boolean hasSynonymsDespiteTypos;
   private int alternativeCount;
 
   QueryExpansion(
@@ -80,7 +75,6 @@ final class QueryExpansion {
     this.view = view;
     terms = new SoughtTerms(view);
     this.query = query.parsed();
-    request = query;
     this.census = census;
     this.batch = batch;
     this.context = context;
@@ -121,7 +115,7 @@ final class QueryExpansion {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
 
-      LevelSurvey survey = new LevelSurvey(view, distinct.size(), matchOptions, this::wording);
+      LevelSurvey survey = new LevelSurvey(terms, distinct, matchOptions);
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }
@@ -236,28 +230,6 @@ final class QueryExpansion {
         && query.words().size() <= MatchOptions.MAX_NEAR_WORDS;
   }
 
-  /**
-   * Once this has been widened, two searches with the same of these have the same near matches in
-   * any segment. Empty if more than a short text decides those: rules, or which ids are live.
-   */
-  private long[] wording() {
-    String text = request.text();
-    boolean hasAnySynonyms = hasSynonyms || hasSynonymsOfParts || hasSynonymsDespiteTypos;
-    if (hasAnySynonyms || !named.isEmpty() || text.length() > MAX_WORDING_CHARS) {
-      return new long[0];
-    }
-    StringBuilder all = new StringBuilder().append((char) text.length()).append(text);
-    all.append(matchOptions.prefix() ? '*' : ' ');
-
-    distinct.forEach(term -> all.append(term.decisions()));
-    long[] packed = new long[Math.ceilDiv(all.length(), CHARS_PER_LONG)];
-    for (int at = 0; at < all.length(); at++) {
-      packed[at / CHARS_PER_LONG] |=
-          (long) all.charAt(at) << (Character.SIZE * (at % CHARS_PER_LONG));
-    }
-    return packed;
-  }
-
   /** Says whether there are any. */
   private boolean addGuesses() {
     List<Alternative> guesses = synonymForms.guesses.guessesAt(query);
@@ -326,7 +298,6 @@ final class QueryExpansion {
           if (place == Synonyms.ANY_CATALOGUE
               ? wordsOf(synonym).stream().anyMatch(QueryTerm::mayHaveTypos)
               : unknown.contains(byPlace.get(place))) {
-            hasSynonymsDespiteTypos = true;
             addGuess(synonym, synonymForms.exactly(synonym));
             addGuess(synonym, synonymForms.loosely(synonym, false));
           }

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.MatchKey;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
@@ -30,6 +31,7 @@ final class QueryTerm {
   /** Whether it stands anywhere as more than a link between other words. */
   boolean isTelling;
 
+  private final SoughtTerms terms;
   private final IndexView view;
   private final TypoFinder typoFinder;
   private final int letters;
@@ -43,10 +45,15 @@ final class QueryTerm {
   /** Made on first use, for all segments. Many searches never come to their typos. */
   private @Nullable TypoCandidates slips;
 
+  // Each is made once all its forms have been added.
+  private @Nullable SettledForms settledExact;
+  private @Nullable SettledForms settledGuesses;
+
   /**
    * @param starts none, unless it is unfinished
    */
   QueryTerm(SoughtTerms terms, TypoFinder typoFinder, QueryWord word, List<String> starts) {
+    this.terms = terms;
     view = terms.view;
     this.typoFinder = typoFinder;
     this.word = word;
@@ -70,9 +77,29 @@ final class QueryTerm {
     return mayHaveTypos;
   }
 
-  /** A bit for each decision about it that other listings had a say in. */
-  int decisions() {
-    return (mayHaveTypos ? 1 : 0) | (nearStarts == null ? 0 : 2) | (standIn == null ? 0 : 4);
+  /** Adds all that decides who has it loosely, given who has it exactly and its stand-in's. */
+  void spellInexact(MatchKey.Builder spelling, List<QueryTerm> all) {
+    spelling.add(letters).add(guessed.key()).add(all.indexOf(standIn));
+    spelling.add(mayHaveTypos).add(nearStarts != null);
+    if (mayHaveTypos) {
+      spelling.add(word.word()).add(word.typed());
+    }
+    if (nearStarts != null) {
+      nearStarts.spell(spelling);
+    }
+  }
+
+  /** False if no listing of the segment at an index has it exactly. */
+  boolean mayBeExactlyIn(int index) {
+    return SoughtTerms.includes(settledExact().segments, index);
+  }
+
+  /** False if {@link #addInexact} would add nothing. */
+  boolean mayBeInexactlyIn(int index) {
+    return standIn != null
+        || nearStarts != null
+        || mayHaveTypos
+        || (!guessed.isEmpty() && SoughtTerms.includes(settledGuesses().segments, index));
   }
 
   /**
@@ -95,17 +122,20 @@ final class QueryTerm {
 
   /** The listings of the segment at an index that have it without a typo. */
   UnionPostings exactlyIn(int index, DocBatch batch) {
-    return exact.holdersIn(index, batch);
+    return settledExact().holdersIn(index, batch);
   }
 
-  /** Adds those that have it with a typo, or in any way that counts as one. */
+  /**
+   * Adds those that have it with a typo, or in any way that counts as one. It may leave out those
+   * that also have it exactly, and are no less in the headline so.
+   */
   void addInexact(UnionPostings holders, int index, DocBatch batch) {
     if (standIn != null) {
-      standIn.exact.addTo(holders, index, batch);
+      holders.addAll(standIn.exactlyIn(index, batch));
       standIn.addInexact(holders, index, batch);
     }
     if (!guessed.isEmpty()) {
-      guessed.addTo(holders, index, batch);
+      settledGuesses().addTo(holders, index, batch);
     }
     if (nearStarts != null) {
       nearStarts.addLater(holders, index);
@@ -152,6 +182,18 @@ final class QueryTerm {
         || (nearStarts != null && nearStarts.includes(other));
   }
 
+  private SettledForms settledExact() {
+    settledExact = settledExact == null ? new SettledForms(terms, exact, null) : settledExact;
+    return settledExact;
+  }
+
+  private SettledForms settledGuesses() {
+    if (settledGuesses == null) {
+      settledGuesses = new SettledForms(terms, guessed, settledExact());
+    }
+    return settledGuesses;
+  }
+
   private TypoCandidates slips(DocBatch batch) {
     if (slips == null) {
       slips = new TypoCandidates(view, typos(), batch.aside());
@@ -161,13 +203,13 @@ final class QueryTerm {
 
   /** Leaves out what counts as having the word exactly. */
   private List<Term> typos() {
-    List<Term> terms = new ArrayList<>();
+    List<Term> others = new ArrayList<>();
     Term itself = Term.word(new BytesRef(word.word()));
     for (Term typo : typoFinder.typosOf(word)) {
       if (!typo.equals(itself) && !exact.hasStartOf(typo)) {
-        terms.add(typo);
+        others.add(typo);
       }
     }
-    return terms;
+    return others;
   }
 }

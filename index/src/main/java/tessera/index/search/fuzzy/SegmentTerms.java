@@ -11,9 +11,11 @@ import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
+import tessera.index.postings.Postings;
 import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
+import tessera.index.search.plan.MatchCache;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Requirement;
@@ -71,19 +73,31 @@ public final class SegmentTerms {
 
   /** Every word, with no typo; null if a word is not here. An unfinished word comes last. */
   @Nullable Requirement allExactly() {
-    List<UnionPostings> all = new ArrayList<>(words.size());
-    for (int word = 0; word < words.size(); word++) {
-      if (exact(word).isEmpty()) {
-        return null;
-      }
-      all.add(exact(word));
-    }
-    // One word usually has matches, and the page then needs few of the small segments.
-    if (all.size() > 1 && !hasLead(all)) {
+    if (countOfAbsent(false, 0) > 0) {
       return null;
     }
-    if (all.size() == 1 || all.stream().allMatch(word -> word.asWord() != null)) {
-      return new Requirement(List.copyOf(all), List.of());
+    boolean isKept = words.size() > 1 && MatchCache.serves(live.segment());
+    if (!isKept || !levels().exact().isRecalled()) {
+      List<UnionPostings> all = new ArrayList<>(words.size());
+      boolean arePlain = true;
+      boolean areDense = true;
+      for (int word = 0; word < words.size(); word++) {
+        if (exact(word).isEmpty()) {
+          return null;
+        }
+        all.add(exact(word));
+        Postings list = exact(word).asWord();
+        arePlain &= list != null;
+        areDense &= list != null && list.isDense();
+      }
+      // One word usually has matches, and the page then needs few of the small segments.
+      if (all.size() > 1 && !hasLead(all)) {
+        return null;
+      }
+      // A plan of plain lists grades nothing, but only a level can be recalled.
+      if (all.size() == 1 || (arePlain && (!isKept || areDense))) {
+        return new Requirement(List.copyOf(all), List.of());
+      }
     }
     Level level = levels().exact();
     return level.size() == 0 ? null : new Requirement(List.of(level), List.of());
@@ -113,21 +127,64 @@ public final class SegmentTerms {
    * words. With none lacking, those that {@link #allExactly} finds are left out.
    */
   void near(int missing, BiConsumer<Requirement, Integer> requirements) {
-    if (missing == 0 && !(mayHaveInexact() && mayHaveAll())) {
+    if (countOfAbsent(true, missing) > missing || (missing == 0 && !mayHaveNearWithAll())) {
       return;
     }
-    Level level = levels().near(missing, batch);
+    Level level = levels().near(missing);
+    if (level.size() == 0) {
+      return;
+    }
     List<Clause> clauses =
         mayLackAllTelling(missing) ? List.of(level, anyTelling()) : List.of(level);
-    if (level.size() > 0 && clauses.getLast().size() > 0) {
-      requirements.accept(
-          new Requirement(List.of(), List.of(), clauses),
-          missing > 0 ? missing * MISSING_WORD : leastGradeWithAll());
+    if (clauses.getLast().size() > 0) {
+      requirements.accept(new Requirement(List.of(), List.of(), clauses), leastGrade(level));
     }
   }
 
+  /** How many words no listing here has, by their terms alone; or any number past the most. */
+  private int countOfAbsent(boolean loosely, int most) {
+    int absent = 0;
+    for (int i = 0; i < words.size() && absent <= most; i++) {
+      if ((i + 1) % WORDS_PER_YIELD_POINT == 0) {
+        context.check();
+      }
+      QueryTerm word = words.get(i);
+      absent += word.mayBeExactlyIn(index) || (loosely && word.mayBeInexactlyIn(index)) ? 0 : 1;
+    }
+    return absent;
+  }
+
+  private boolean mayHaveNearWithAll() {
+    int word = 0;
+    while (word < words.size() && !words.get(word).mayBeInexactlyIn(index)) {
+      word++;
+    }
+    if (word == words.size()) {
+      return false;
+    }
+    if (!MatchCache.serves(live.segment())) {
+      return mayHaveInexact() && mayHaveAll();
+    }
+    Level level = levels().known(0);
+    if (level.isOpen() && !level.isRecalled() && !(mayHaveInexact() && mayHaveAll())) {
+      levels().close(level);
+    }
+    return true;
+  }
+
+  private int leastGrade(Level level) {
+    if (level.isComplete()) {
+      return level.leastGrade();
+    }
+    return level.number > 0 || level.isRecalled() ? level.bestGrade : leastGradeWithAll();
+  }
+
   private boolean mayLackAllTelling(int missing) {
-    return missing > 0 && words.stream().filter(word -> word.isTelling).count() <= missing;
+    int telling = 0;
+    for (int word = 0; word < words.size(); word++) {
+      telling += words.get(word).isTelling ? 1 : 0;
+    }
+    return missing > 0 && telling <= missing;
   }
 
   /** Words that only link others make no match by themselves. */

@@ -7,6 +7,8 @@ import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
+import tessera.index.search.plan.MatchCache;
+import tessera.index.search.plan.MatchKey;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
@@ -28,6 +30,21 @@ final class SoughtTerms {
 
   SoughtTerms(IndexView view) {
     this.view = view;
+  }
+
+  /** Whether the segment at an index is among some {@linkplain Sought#segments segments}. */
+  static boolean includes(long segments, int index) {
+    return index >= Long.SIZE || (segments >>> index & 1) != 0;
+  }
+
+  /** Whether the {@link MatchCache} serves any of the segments. */
+  boolean areAnyKept() {
+    for (int i = 0; i < view.segments().size(); i++) {
+      if (MatchCache.serves(view.segments().get(i).segment())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Sought word(String folded) {
@@ -52,6 +69,15 @@ final class SoughtTerms {
     @Nullable Postings in(int segment) {
       return group.postings(segment, place);
     }
+
+    /** A bit for each of the first 64 segments that has it. Any later one may. */
+    long segments() {
+      return group.finder().segmentsWith(place);
+    }
+
+    void spell(MatchKey.Builder spelling) {
+      spelling.add(term.key(), 0, term.key().length);
+    }
   }
 
   /** Terms that are looked up together. */
@@ -64,14 +90,19 @@ final class SoughtTerms {
     /** By segment and term. */
     private @Nullable Postings[] opened = NONE;
 
-    @Nullable Postings postings(int segment, int place) {
+    TermFinder finder() {
       if (finder == null) {
         finder = TermFinder.ofEach(view, terms);
         opened = new Postings[view.segments().size() * terms.size()];
       }
+      return finder;
+    }
+
+    @Nullable Postings postings(int segment, int place) {
+      TermFinder found = finder();
       int at = segment * terms.size() + place;
       if (opened[at] == null) {
-        opened[at] = finder.postings(segment, place);
+        opened[at] = found.postings(segment, place);
       }
       return opened[at];
     }

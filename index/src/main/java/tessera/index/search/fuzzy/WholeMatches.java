@@ -44,8 +44,7 @@ public final class WholeMatches {
       List<WordClause> holders = new ArrayList<>(words.size());
       List<DocFilter> tests = new ArrayList<>(words.size());
       for (WordForms word : words) {
-        UnionPostings union = new UnionPostings(part.plan.live().segment().size(), batch);
-        word.addTo(union, index, batch);
+        UnionPostings union = word.holdersIn(index, batch);
         if (!union.isEmpty() && union.mayHaveHeadline()) {
           holders.add(union);
           tests.add(union::keepHeadline);

@@ -17,9 +17,9 @@ import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.search.fuzzy.SoughtTerms.Sought;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.MatchKey;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.Segment;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
 import tessera.index.text.Plurals;
@@ -69,6 +69,11 @@ final class WordForms {
 
   /** By start. Each is made on first use, for all segments. */
   private final List<@Nullable Completions> completions = new ArrayList<>(0);
+
+  // Each is made on first use.
+  private @Nullable List<Form> forms;
+  private @Nullable MatchKey key;
+  private boolean hasKey;
 
   WordForms(SoughtTerms terms) {
     this(terms, false);
@@ -244,24 +249,64 @@ final class WordForms {
     return false;
   }
 
-  /** Adds the listings of the segment at an index that have any of them. */
-  void addTo(UnionPostings holders, int index, DocBatch batch) {
-    for (Map.Entry<List<String>, List<Sought>> phrase : phrases.entrySet()) {
-      List<Postings> lists = listsOf(index, phrase.getValue());
-      if (lists.size() == 1 && !needsHeadline) {
-        holders.add(lists.getFirst());
-      } else if (!lists.isEmpty()) {
-        Segment segment = view.segments().get(index).segment();
-        PhraseCache.add(segment, phrase.getKey(), lists, needsHeadline, holders, batch.aside());
+  /** All but its completions and named listings, which are <i>unlisted</i>. */
+  List<Form> forms() {
+    if (forms == null) {
+      List<Form> all = new ArrayList<>(phrases.size() + conjunctions.size());
+      for (List<Sought> words : phrases.values()) {
+        all.add(new Form(words, List.of(), needsHeadline));
       }
+      for (Conjunction conjunction : conjunctions) {
+        all.add(new Form(List.of(), conjunction.all, needsHeadline));
+      }
+      if (inHeadline != null) {
+        all.addAll(inHeadline.forms());
+      }
+      forms = all;
     }
+    return forms;
+  }
+
+  boolean hasUnlisted() {
+    return !starts.isEmpty()
+        || !guessedStarts.isEmpty()
+        || !named.isEmpty()
+        || (inHeadline != null && inHeadline.hasUnlisted());
+  }
+
+  /** See {@link Form#isSpeltOut}. */
+  boolean isSpeltOut() {
+    return !hasUnlisted() && forms().stream().allMatch(form -> form.isSpeltOut);
+  }
+
+  /** See {@link Sought#segments}. */
+  long segments() {
+    long inAny = hasUnlisted() ? -1 : 0;
+    for (Form form : forms()) {
+      inAny |= form.segments;
+    }
+    return inAny;
+  }
+
+  /** Forms with the same have the same holders. Null if it is too long, or names a listing. */
+  @Nullable MatchKey key() {
+    if (!hasKey) {
+      MatchKey.Builder spelling = MatchKey.of(MatchKey.Kind.FORMS).add(forms().size());
+      forms().forEach(form -> spelling.add(form.key));
+      spellStarts(spelling);
+      if (inHeadline != null) {
+        inHeadline.spellStarts(spelling);
+      }
+      key = named.isEmpty() ? spelling.build() : null;
+      hasKey = true;
+    }
+    return key;
+  }
+
+  /** Adds the listings of the segment at an index that have any of the unlisted forms. */
+  void addUnlisted(UnionPostings holders, int index, DocBatch batch) {
     if (inHeadline != null) {
-      inHeadline.addTo(holders, index, batch);
-    }
-    for (Conjunction conjunction : conjunctions) {
-      List<UnionPostings> each = new ArrayList<>(conjunction.all.size());
-      conjunction.all.forEach(word -> each.add(word.holdersIn(index, batch)));
-      holders.addIntersectionOfUnions(each, needsHeadline);
+      inHeadline.addUnlisted(holders, index, batch);
     }
     if (!needsHeadline) {
       addCompletions(holders, index, batch);
@@ -286,9 +331,18 @@ final class WordForms {
     if (holders == null) {
       holders = emptyUnion(index, batch);
       holdersBySegment[index] = holders;
-      addTo(holders, index, batch);
+      for (Form form : forms()) {
+        form.addTo(holders, index, batch);
+      }
+      addUnlisted(holders, index, batch);
     }
     return holders;
+  }
+
+  private void spellStarts(MatchKey.Builder spelling) {
+    spelling.add(starts.size()).add(guessedStarts.size());
+    starts.forEach(start -> start.spell(spelling));
+    guessedStarts.forEach(words -> words.spell(spelling));
   }
 
   private WordForms inHeadline() {
@@ -324,24 +378,12 @@ final class WordForms {
   }
 
   private boolean has(Listing listing, List<String> phrase) {
-    List<Postings> lists = listsOf(listing.segment, phrases.getOrDefault(phrase, List.of()));
+    List<Postings> lists =
+        Form.listsOf(phrases.getOrDefault(phrase, List.of()), listing.segment, needsHeadline);
     int[] doc = {listing.doc};
     return !lists.isEmpty()
         && lists.stream()
             .allMatch(list -> (needsHeadline ? list.keepHeadline(doc, 1) : list.keep(doc, 1)) == 1);
-  }
-
-  /** Those of a phrase's words, or none if the segment lacks one. */
-  private List<Postings> listsOf(int index, List<Sought> words) {
-    List<Postings> lists = new ArrayList<>(words.size());
-    for (Sought word : words) {
-      Postings list = word.in(index);
-      if (list == null || (needsHeadline && !list.hasHeadline())) {
-        return List.of();
-      }
-      lists.add(list);
-    }
-    return lists;
   }
 
   private Completions completionsOf(int start, DocBatch batch) {

@@ -53,8 +53,7 @@ record Conjunction(List<UnionPostings> parts, boolean needsHeadline) {
   /** As {@link UnionPostings#cover}. */
   void cover(int firstWord, int count, long[] words, boolean inHeadline, UnionScratch.Frame frame) {
     boolean isConfined = inHeadline || needsHeadline;
-    long worthReading = (long) READS_PER_STRAY * lead().size();
-    if (parts.size() == 1 || parts.get(1).readCost() > worthReading) {
+    if (!coversSecond()) {
       lead().cover(firstWord, count, words, isConfined, frame);
       return;
     }
@@ -65,6 +64,21 @@ record Conjunction(List<UnionPostings> parts, boolean needsHeadline) {
     lead().cover(firstWord, count, first, isConfined, frame.inner());
     parts.get(1).cover(firstWord, count, second, isConfined, frame.inner());
     Sieve.addBoth(words, first, second, count);
+  }
+
+  /** As {@link UnionPostings#loadRange}. */
+  int loadRange(int from, int to) {
+    return lead().loadRange(from, to) + (coversSecond() ? parts.get(1).loadRange(from, to) : 0);
+  }
+
+  /** As {@link UnionPostings#coversExactly}. */
+  boolean coversExactly() {
+    return parts.size() == (coversSecond() ? 2 : 1)
+        && parts.stream().allMatch(part -> part.isGauged() && part.coversExactly());
+  }
+
+  private boolean coversSecond() {
+    return parts.size() > 1 && parts.get(1).readCost() <= (long) READS_PER_STRAY * lead().size();
   }
 
   private int listUnsettled(int[] ofLead, int count, int[] earlier, int mark, int[] places) {

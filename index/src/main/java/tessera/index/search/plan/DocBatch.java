@@ -2,6 +2,7 @@ package tessera.index.search.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -35,6 +36,24 @@ public final class DocBatch {
 
   private @Nullable UnionScratch aside;
   private @Nullable TextTester text;
+  private @Nullable List<Runnable> keepings;
+
+  /** Runs something at the end of {@link #keepFindings}, and never outside that. */
+  public void keepLater(Runnable keeping) {
+    if (keepings != null) {
+      keepings.add(keeping);
+    }
+  }
+
+  /** Does some work, and then keeps what it has found for later searches, if it has not thrown. */
+  public <T> T keepFindings(Supplier<T> work) {
+    List<Runnable> own = new ArrayList<>();
+    keepings = own;
+    T result = work.get();
+    keepings = null;
+    own.forEach(Runnable::run);
+    return result;
+  }
 
   public Sweep sweep() {
     return sweep;
@@ -172,6 +191,14 @@ public final class DocBatch {
       kept += doc == passed[kept] ? 1 : 0;
     }
     count = kept;
+  }
+
+  /** As {@link #copy}, and the aside gets their scores. */
+  public int copyScored(int[] source, int[] scores, int sourceCount, int from, int to, int want) {
+    int next = copy(source, sourceCount, from, to, want);
+    int first = count == 0 ? 0 : lowerBound(source, 0, sourceCount, docs[0]);
+    System.arraycopy(scores, first, aside().scores, 0, count);
+    return next;
   }
 
   /** As {@link Clause#read}, from some ascending docs. */

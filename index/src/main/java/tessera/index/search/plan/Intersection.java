@@ -1,11 +1,9 @@
 package tessera.index.search.plan;
 
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
-import tessera.index.search.plan.MatchCache.Entry;
 import tessera.index.segment.Segment;
 
 /**
@@ -13,8 +11,10 @@ import tessera.index.segment.Segment;
  * and adds to that what it finds next.
  */
 final class Intersection implements Clause {
-  /** Enough for any shopper's search, and for all that two common words share in a huge segment. */
-  private static final int MAX_CACHED = 1 << 16;
+  /** Enough for any shopper's count. Each search copies them all. */
+  private static final int MAX_CACHED = 1 << 13;
+
+  private static final int[] NONE = {};
 
   private final MatchCache cache;
   private final Segment segment;
@@ -24,10 +24,15 @@ final class Intersection implements Clause {
 
   private final Clause lead;
   private final List<Postings> probed;
-  private @Nullable Entry entry;
 
-  /** Whether the entry's array is one that this made, and so may append to. */
-  private boolean ownsDocs;
+  /** Null unless it has been asked for before. */
+  private final @Nullable MatchKey key;
+
+  // All those before the frontier.
+  private int[] known = NONE;
+  private int knownCount;
+  private int frontier;
+  private boolean hasNews;
 
   /**
    * The lists are the segment's own.
@@ -46,13 +51,20 @@ final class Intersection implements Clause {
       lead = inHeadline.contains(rarest) ? new InHeadline(rarest) : new Listed(rarest);
       probed = lists.subList(1, lists.size());
     }
-    long[] key = new long[lists.size() + 1];
-    key[0] = segment.serial();
-    for (int i = 0; i < lists.size(); i++) {
-      Postings list = lists.get(i);
-      key[i + 1] = 2 * list.addressIn(segment.bytes()) + (inHeadline.contains(list) ? 1 : 0);
+    MatchKey.Builder spelling = MatchKey.of(MatchKey.Kind.INTERSECTION);
+    for (Postings list : lists) {
+      spelling.add(2 * list.addressIn(segment.bytes()) + (inHeadline.contains(list) ? 1 : 0));
     }
-    entry = cache.get(key);
+    MatchKey asked = spelling.build();
+    int[] entry = asked == null ? null : cache.get(asked, segment.serial());
+    key = entry == null ? null : asked;
+    if (entry != null) {
+      known = entry;
+      knownCount = entry.length - 1;
+      frontier = entry[knownCount];
+    } else if (asked != null) {
+      cache.put(asked, segment.serial(), new int[1], 1);
+    }
   }
 
   /** See {@link Plan#towardsHeadline}. */
@@ -62,26 +74,25 @@ final class Intersection implements Clause {
 
   /** Whether all the members are known, so that {@link #size} is exact. */
   boolean isComplete() {
-    return entry != null && entry.frontier == segment.size();
+    return frontier == segment.size();
   }
 
   @Override
   public int size() {
-    return entry != null && isComplete() ? entry.count : lead.size();
+    return isComplete() ? knownCount : lead.size();
   }
 
   @Override
   public int read(int from, int to, int want, DocBatch batch) {
-    Entry known = entry;
-    if (known != null && from < known.frontier) {
-      return batch.copy(known.docs, known.count, from, Math.min(to, known.frontier), want);
+    if (from < frontier) {
+      return batch.copy(known, knownCount, from, Math.min(to, frontier), want);
     }
     int next = lead.read(from, to, want, batch);
     for (int i = 0; i < probed.size() && batch.count > 0; i++) {
       batch.count = probed.get(i).keep(batch.docs, batch.count);
     }
-    if (known != null && from == known.frontier && known.count + batch.count <= MAX_CACHED) {
-      extend(known, batch, next);
+    if (key != null && from == frontier && knownCount + batch.count <= MAX_CACHED) {
+      extend(key, batch, next);
     }
     return next;
   }
@@ -97,24 +108,23 @@ final class Intersection implements Clause {
 
   @Override
   public int loadStart(int from, int link) {
-    if (entry != null && from < entry.frontier) {
-      return entry.count == 0 ? 0 : entry.docs[link * (entry.count - 1)];
+    if (from < frontier) {
+      return 0;
     }
     return lead.loadStart(from, link)
         + (probed.isEmpty() ? 0 : probed.getFirst().loadFrom(from, link));
   }
 
-  private void extend(Entry known, DocBatch batch, int frontier) {
-    int count = known.count + batch.count;
-    int[] docs = known.docs;
-    if (batch.count > 0 && (!ownsDocs || count > docs.length)) {
-      boolean isLast = frontier == segment.size();
-      docs = Arrays.copyOf(docs, isLast ? count : ArrayUtil.oversize(count, Integer.BYTES));
-      ownsDocs = true;
+  /** The frontier follows the docs, as it does in the cache. */
+  private void extend(MatchKey own, DocBatch batch, int next) {
+    known = ArrayUtil.grow(known, knownCount + batch.count + 1);
+    System.arraycopy(batch.docs, 0, known, knownCount, batch.count);
+    knownCount += batch.count;
+    frontier = next;
+    known[knownCount] = next;
+    if (!hasNews) {
+      hasNews = true;
+      batch.keepLater(() -> cache.put(own, segment.serial(), known, knownCount + 1));
     }
-    System.arraycopy(batch.docs, 0, docs, known.count, batch.count);
-    Entry longer = new Entry(known.key, docs, count, frontier);
-    cache.put(longer);
-    entry = longer;
   }
 }

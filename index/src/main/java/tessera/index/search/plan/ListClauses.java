@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import tessera.index.postings.Postings;
 import tessera.index.segment.IndexView;
-import tessera.index.segment.SearchCaches;
 import tessera.index.segment.Segment;
 
 /**
@@ -46,7 +45,7 @@ record ListClauses(List<Clause> clauses, boolean hasMasks, double likelyShare) {
     int cached = cachedCount(lists, segment);
     if (cached > 0) {
       List<Postings> rarest = lists.subList(0, cached);
-      Intersection lead = new Intersection(MatchCache.of(view), segment, rarest, List.of());
+      Intersection lead = new Intersection(MatchCache.ofQueries(view), segment, rarest, List.of());
       double share = lead.isComplete() ? 1 : share(rarest, 1, segment);
       return ledBy(lead, share, lists.subList(cached, lists.size()), segment);
     }
@@ -72,8 +71,7 @@ record ListClauses(List<Clause> clauses, boolean hasMasks, double likelyShare) {
   private static int cachedCount(List<Postings> lists, Segment segment) {
     if (lists.size() < 2
         || lists.getFirst().size() < MIN_CACHED_LEAD
-        || !SearchCaches.ARE_ON
-        || !segment.bytes().isLasting()) {
+        || !MatchCache.serves(segment)) {
       return 0;
     }
     double share = 1;

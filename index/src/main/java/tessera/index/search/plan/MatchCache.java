@@ -1,128 +1,280 @@
 package tessera.index.search.plan;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.HugePages;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.memory.HeapBudget;
 import tessera.index.segment.IndexView;
+import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SearchCaches;
+import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentCache;
 
 /**
- * What some lists of a segment have in common, as far as searches have read them, and the near
- * matches of some queries. That comes before deletes, patches and ranges, so an entry is true for
+ * What searches have found in a segment's lists: a word's holders, a query's matches, or what some
+ * lists have in common. That comes before deletes, patches and filters, so an entry is true for
  * every snapshot, and is only ever evicted. Any thread.
  *
- * <p>A key has one slot. It is admitted when it is seen again, so searches that never repeat store
- * nothing. Past the budget, a clock's hand evicts what has not been used since it last came by.
+ * <pre>
+ * entry  u32 length of the key, u32 length of the value, the segment's serial; key; value
+ * slot   16 bits of the hash; the low 48 bits of the entry's position
+ * </pre>
+ *
+ * <p>Entries follow one another round a ring off the heap, and one that is used when it is old is
+ * written again. A writer moves the head before it overwrites anything, so a reader knows from the
+ * head that what it has copied was whole.
  */
 public final class MatchCache {
-  private static final SegmentCache.Key<MatchCache> KEY = new SegmentCache.Key<>();
+  private static final SegmentCache.Key<AtomicReference<@Nullable MatchCache>> OF_QUERIES =
+      new SegmentCache.Key<>();
+  private static final SegmentCache.Key<AtomicReference<@Nullable MatchCache>> OF_WORDS =
+      new SegmentCache.Key<>();
+  private static final VarHandle SLOT = JAVA_LONG.varHandle();
 
-  private static final int ENTRY_BYTES = 112;
+  /** A smaller one is quickly read, and soon merged away. */
+  private static final int MIN_SEGMENT_SIZE = 4_096;
 
-  /** Most entries have few docs, so this is about what the budget has for each slot. */
-  private static final int BYTES_PER_SLOT = 512;
+  private static final int BYTES_PER_LISTING = 48;
+  private static final int QUERY_BYTES_PER_WORD_BYTE = 4;
+  private static final int BYTES_PER_SLOT = 128;
+  private static final long NO_SEGMENT = -1;
+  private static final int WAYS = 4;
+  private static final int HEADER_INTS = 4;
+  private static final long POSITION_MASK = (1L << 48) - 1;
 
-  /** The first so many of the docs are all those before the frontier, and never change. */
-  static final class Entry {
-    final long[] key;
-    final int[] docs;
-    final int count;
-    final int frontier;
+  /** No entry takes more than this share of the ring. */
+  private static final int MIN_ENTRIES = 16;
 
-    /** Threads race for it. */
-    private boolean used = true;
-
-    Entry(long[] key, int[] docs, int count, int frontier) {
-      this.key = key;
-      this.docs = docs;
-      this.count = count;
-      this.frontier = frontier;
+  /**
+   * The entries of one key in each segment. They have a number in its place, which no other gets.
+   *
+   * @param isNew whether it has not been asked for before, as far as the cache remembers
+   */
+  public record Shelf(MatchCache cache, MatchKey key, boolean isNew) {
+    public int @Nullable [] get(Segment segment) {
+      return isNew ? null : cache.get(key, segment.serial());
     }
 
-    private long sizeBytes() {
-      return ENTRY_BYTES + (long) key.length * Long.BYTES + (long) docs.length * Integer.BYTES;
+    public void put(Segment segment, int[] numbers, int length) {
+      cache.put(key, segment.serial(), numbers, length);
     }
   }
 
-  private final long budgetBytes;
-  private final AtomicReferenceArray<@Nullable Entry> entries;
+  private final AtomicLong numbers = new AtomicLong();
+  private final MemorySegment ring;
+  private final MemorySegment slots;
+  private final long capacityInts;
+  private final int bucketMask;
 
-  /** For each slot, the hash of the key that was last asked for. Threads race for it. */
-  private final int[] asked;
+  /** Nobody waits for it. */
+  private final ReentrantLock writing = new ReentrantLock();
 
-  private final AtomicLong sizeBytes = new AtomicLong();
-  private final AtomicInteger hand = new AtomicInteger();
+  /** In ints, and never back to 0. It starts a lap on, so that an empty slot is too old. */
+  private volatile long head;
 
-  MatchCache(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
-    asked = new int[(int) Long.highestOneBit(Math.max(1, budgetBytes / BYTES_PER_SLOT))];
-    entries = new AtomicReferenceArray<>(asked.length);
+  /** The size is a power of two. */
+  MatchCache(long sizeBytes, Arena arena) {
+    ring = HugePages.allocate(sizeBytes, arena);
+    capacityInts = sizeBytes / Integer.BYTES;
+    int buckets = (int) Long.highestOneBit(2 * sizeBytes / BYTES_PER_SLOT / WAYS);
+    slots = HugePages.allocate((long) buckets * WAYS * Long.BYTES, arena);
+    bucketMask = buckets - 1;
+    head = 2 * capacityInts;
   }
 
-  public static MatchCache of(IndexView view) {
-    return view.cache().get(KEY, () -> new MatchCache(HeapBudget.OF_THIS_JVM.matchCacheBytes()));
+  /** Whether anything of a segment is to be kept. */
+  public static boolean serves(Segment segment) {
+    return segment.size() >= MIN_SEGMENT_SIZE && SearchCaches.ARE_ON && segment.bytes().isLasting();
   }
 
-  /** Null if the key is not worth an entry yet; an empty entry if it is, but has none. */
-  @Nullable Entry get(long[] key) {
-    long hash = hash(key);
-    int slot = slotOf(hash);
-    Entry entry = entries.getAcquire(slot);
-    if (entry != null && Arrays.equals(entry.key, key)) {
-      if (!entry.used) {
-        entry.used = true;
+  /** For a view with a segment that it {@link #serves}. */
+  public static MatchCache ofQueries(IndexView view) {
+    return of(view, OF_QUERIES, 1);
+  }
+
+  /** A word's entries are small and dear, so those of queries must not push them out. */
+  public static MatchCache ofWords(IndexView view) {
+    return of(view, OF_WORDS, QUERY_BYTES_PER_WORD_BYTE);
+  }
+
+  /** An index that has doubled gets a new one, and the collector frees the one before. */
+  private static MatchCache of(
+      IndexView view, SegmentCache.Key<AtomicReference<@Nullable MatchCache>> key, int divisor) {
+    long listings = 0;
+    for (int i = 0; i < view.segments().size(); i++) {
+      listings += view.segments().get(i).segment().size();
+    }
+    long sizeBytes =
+        Long.highestOneBit(
+            Math.min(listings * BYTES_PER_LISTING, HeapBudget.OF_THIS_JVM.matchCacheBytes())
+                / divisor);
+    AtomicReference<@Nullable MatchCache> holder = view.cache().get(key, AtomicReference::new);
+    MatchCache cache = holder.get();
+    if (cache != null && cache.ring.byteSize() >= sizeBytes) {
+      return cache;
+    }
+    synchronized (holder) {
+      cache = holder.get();
+      if (cache == null || cache.ring.byteSize() < sizeBytes) {
+        cache = new MatchCache(sizeBytes, view.cache().newArena());
+        holder.set(cache);
       }
-      return entry;
+      return cache;
     }
-    if (asked[slot] == (int) hash) {
-      return new Entry(key, new int[0], 0, 0);
+  }
+
+  /** A key's entries. It brings in the lines of those of some segments, all at once. */
+  public Shelf shelf(MatchKey key, List<LiveSegment> largestFirst) {
+    int[] number = get(key, NO_SEGMENT);
+    boolean isNew = number == null;
+    if (number == null) {
+      long next = numbers.incrementAndGet();
+      number = new int[] {(int) next, (int) (next >>> Integer.SIZE)};
+      put(key, NO_SEGMENT, number, number.length);
     }
-    asked[slot] = (int) hash;
-    return null;
+    Shelf shelf = new Shelf(this, MatchKey.ofNumber(number[0], number[1]), isNew);
+    load(shelf.key, isNew ? List.of() : largestFirst);
+    return shelf;
   }
 
-  /** As {@link #get}, for any numbers that follow from the key, which starts with a serial. */
-  public int @Nullable [] numbersOf(long[] key) {
-    Entry entry = get(key);
-    return entry == null ? null : entry.docs;
-  }
-
-  public void put(long[] key, int[] numbers) {
-    put(new Entry(key, numbers, numbers.length, 0));
-  }
-
-  void put(Entry entry) {
-    Entry old = entries.getAndSet(slotOf(hash(entry.key)), entry);
-    long size = sizeBytes.addAndGet(entry.sizeBytes() - (old == null ? 0 : old.sizeBytes()));
-    // Two turns evict whatever is not in constant use, and a third takes even that.
-    for (int step = 0; size > budgetBytes && step < 3 * asked.length; step++) {
-      int slot = hand.getAndIncrement() & (asked.length - 1);
-      Entry victim = entries.getAcquire(slot);
-      if (victim != null && victim.used && step < 2 * asked.length) {
-        victim.used = false;
-      } else if (victim != null && entries.compareAndSet(slot, victim, null)) {
-        size = sizeBytes.addAndGet(-victim.sizeBytes());
+  private void load(MatchKey key, List<LiveSegment> segments) {
+    long sum = 0;
+    for (int link = 0; link < 2; link++) {
+      for (int i = 0; i < segments.size() && serves(segments.get(i).segment()); i++) {
+        long hash = hash(key, segments.get(i).segment().serial());
+        sum += link == 0 ? slot(hash, 0) : loadEntry(hash, key.ints.length);
       }
     }
+    PrefetchBatch.keep(sum);
   }
 
-  long sizeBytes() {
-    return sizeBytes.get();
-  }
-
-  private int slotOf(long hash) {
-    return (int) (hash >>> Integer.SIZE) & (asked.length - 1);
-  }
-
-  private static long hash(long[] key) {
-    long hash = 0;
-    for (long word : key) {
-      hash = (hash + word) * 0x9E37_79B9_7F4A_7C15L;
-      hash ^= hash >>> 29;
+  /** A copy of the numbers that were last put, if they are still here. */
+  int @Nullable [] get(MatchKey key, long serial) {
+    long position = find(hash(key, serial));
+    if (position < 0) {
+      return null;
     }
-    return hash;
+    long offset = offsetOf(position);
+    int keyLength = ring.get(JAVA_INT, offset);
+    int length = ring.get(JAVA_INT, offset + Integer.BYTES);
+    boolean isOfSegment = ring.get(JAVA_LONG, offset + Long.BYTES) == serial;
+    if (!isWhole(position) || !isOfSegment || keyLength != key.ints.length) {
+      return null;
+    }
+    offset += HEADER_INTS * Integer.BYTES;
+    int differs = 0;
+    for (int i = 0; i < keyLength; i++) {
+      differs |= ring.get(JAVA_INT, offset + (long) i * Integer.BYTES) ^ key.ints[i];
+    }
+    int[] value = new int[length];
+    offset += (long) keyLength * Integer.BYTES;
+    MemorySegment.copy(ring, JAVA_INT, offset, value, 0, length);
+    if (differs != 0 || !isWhole(position)) {
+      return null;
+    }
+    if (head - position > capacityInts / 4 * 3) {
+      put(key, serial, value, length);
+    }
+    return value;
+  }
+
+  /** Keeps a copy of the first so many numbers, unless another thread is writing. */
+  void put(MatchKey key, long serial, int[] value, int length) {
+    // An even number, so that each header is aligned.
+    long size = (HEADER_INTS + key.ints.length + length + 1L) & -2;
+    if (size > capacityInts / MIN_ENTRIES || !writing.tryLock()) {
+      return;
+    }
+    try {
+      long left = -head & (capacityInts - 1);
+      long position = size <= left ? head : head + left;
+      head = position + size;
+      VarHandle.storeStoreFence();
+      long offset = offsetOf(position);
+      ring.set(JAVA_INT, offset, key.ints.length);
+      ring.set(JAVA_INT, offset + Integer.BYTES, length);
+      ring.set(JAVA_LONG, offset + Long.BYTES, serial);
+      offset += HEADER_INTS * Integer.BYTES;
+      MemorySegment.copy(key.ints, 0, ring, JAVA_INT, offset, key.ints.length);
+      offset += (long) key.ints.length * Integer.BYTES;
+      MemorySegment.copy(value, 0, ring, JAVA_INT, offset, length);
+      long hash = hash(key, serial);
+      SLOT.setRelease(
+          slots,
+          slotOffset(hash, wayFor(hash)),
+          (hash & ~POSITION_MASK) | (position & POSITION_MASK));
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  /** The position of the entry that may be a hash's, or -1. */
+  private long find(long hash) {
+    for (int way = 0; way < WAYS; way++) {
+      long slot = slot(hash, way);
+      if (((slot ^ hash) & ~POSITION_MASK) == 0) {
+        long newest = head;
+        long age = (newest - slot) & POSITION_MASK;
+        return age <= capacityInts ? newest - age : -1;
+      }
+    }
+    return -1;
+  }
+
+  /** The one that has this hash, or else the oldest. */
+  private int wayFor(long hash) {
+    int oldest = 0;
+    long greatestAge = 0;
+    for (int way = 0; way < WAYS; way++) {
+      long slot = slot(hash, way);
+      long age = (head - slot) & POSITION_MASK;
+      if (((slot ^ hash) & ~POSITION_MASK) == 0) {
+        return way;
+      }
+      oldest = age > greatestAge ? way : oldest;
+      greatestAge = Math.max(age, greatestAge);
+    }
+    return oldest;
+  }
+
+  private int loadEntry(long hash, int keyLength) {
+    long position = find(hash);
+    return position < 0
+        ? 0
+        : ring.get(JAVA_INT, offsetOf(position))
+            + ring.get(JAVA_INT, offsetOf(position + HEADER_INTS + keyLength));
+  }
+
+  /** Whether nothing that has been read so far of an entry had been overwritten. */
+  private boolean isWhole(long position) {
+    VarHandle.acquireFence();
+    return head - position <= capacityInts;
+  }
+
+  private long slot(long hash, int way) {
+    return (long) SLOT.getAcquire(slots, slotOffset(hash, way));
+  }
+
+  private long slotOffset(long hash, int way) {
+    return ((long) ((int) hash & bucketMask) * WAYS + way) * Long.BYTES;
+  }
+
+  private long offsetOf(long position) {
+    return (position & (capacityInts - 1)) * Integer.BYTES;
+  }
+
+  private static long hash(MatchKey key, long serial) {
+    long hash = (key.hash + serial) * 0x9E37_79B9_7F4A_7C15L;
+    return hash ^ (hash >>> 29);
   }
 }

@@ -169,13 +169,25 @@ sealed interface Shortcut permits ConditionCover, Shortcut.Lists, Shortcut.Value
       return count;
     }
 
+    private static final int MIN_SORTED_BY_RADIX = 200;
+
     /** Returns how many are left. */
     static int sortDistinct(int[] docs, int count) {
-      int highest = 0;
-      for (int i = 0; i < count; i++) {
+      int highest = count == 0 ? 0 : docs[0];
+      int falls = 0;
+      for (int i = 1; i < count; i++) {
         highest |= docs[i];
+        falls |= docs[i] - docs[i - 1] - 1;
       }
-      new LSBRadixSorter().sort(Integer.SIZE - Integer.numberOfLeadingZeros(highest), docs, count);
+      if (falls >= 0) {
+        return count;
+      }
+      if (count < MIN_SORTED_BY_RADIX) {
+        Arrays.sort(docs, 0, count);
+      } else {
+        new LSBRadixSorter()
+            .sort(Integer.SIZE - Integer.numberOfLeadingZeros(highest), docs, count);
+      }
       int kept = 0;
       for (int i = 0; i < count; i++) {
         docs[kept] = docs[i];

@@ -43,6 +43,7 @@ public final class Sieve {
   /** So a read takes no more than about a tenth of a millisecond. */
   private static final int MAX_STEPS = 16;
 
+  private static final int MEMBERS_LOADED = 8_000;
   private static final double HEADLINE_SHARE = 0.35;
 
   /** Rarest first. */
@@ -62,6 +63,10 @@ public final class Sieve {
   // Since it last took on a union.
   private long passed;
   private long sifted;
+
+  // The docs whose members it has brought into the processor's cache.
+  private int loadedFrom;
+  private int loadedTo;
 
   /**
    * @param enough at least 1
@@ -126,12 +131,16 @@ public final class Sieve {
       int start = next;
       long span = (long) (Math.min(want, DocBatch.CAPACITY / 2) / Math.max(share, 1e-9));
       if (used <= Math.max(0, spared + 1) && share * DOCS_PER_SORTED < 1) {
-        next = readThin(start, (int) Math.min(to, start + span), batch);
+        int end = (int) Math.min(to, start + span);
+        load(start, end, end);
+        next = readThin(start, end, batch);
       }
       if (next == start) {
         // Steps end at round numbers, where a list is quickest to find its place.
         int docs = Integer.highestOneBit(Math.clamp(2 * span, MIN_DOCS, MAX_DOCS));
-        next = readPlanes(start, (int) Math.min(to, ((long) start + docs) & -docs), batch);
+        int end = (int) Math.min(to, ((long) start + docs) & -docs);
+        load(start, end, (int) Math.min(to, start + span));
+        next = readPlanes(start, end, batch);
       }
       learn(batch.count - before, next - start);
     }
@@ -149,6 +158,7 @@ public final class Sieve {
       share = shareByChance();
       passed = 0;
       sifted = 0;
+      loadedTo = 0;
     }
   }
 
@@ -189,7 +199,6 @@ public final class Sieve {
     UnionScratch scratch = batch.aside();
     IntsRefBuilder found = scratch.passing;
     found.clear();
-    loadEnds(from, to);
     boolean fit = true;
     for (int i = 0; i < used && fit; i++) {
       fit = unions[i].collect(from, to, inHeadline, found);
@@ -212,7 +221,6 @@ public final class Sieve {
     long[] top = scratch.top;
     IntsRefBuilder found = scratch.passing;
     found.clear();
-    loadEnds(from, to);
     boolean isTopSet = false;
     // The commonest is first, since it has no plane to test, and the last has none to set.
     for (int left = used - 1; left >= 0; left--) {
@@ -255,12 +263,27 @@ public final class Sieve {
     return listed == words ? to : (firstWord + listed) << 6;
   }
 
-  private void loadEnds(int from, int to) {
+  /**
+   * A step reads a few lines of each list, and would wait for each list's in turn. So those of
+   * several steps are brought in together, up to a doc that the read is likely to reach.
+   */
+  private void load(int from, int to, int likelyEnd) {
+    if (loadedFrom <= from && to <= loadedTo) {
+      return;
+    }
+    long longest = 1;
+    for (int i = 0; i < used; i++) {
+      longest = Math.max(longest, unions[i].readCost());
+    }
+    long most = from + (long) MEMBERS_LOADED * segmentSize / longest;
+    loadedFrom = from;
+    loadedTo = Math.max(to, (int) Math.min(likelyEnd, most));
     int sum = 0;
-    for (int link = 0; link < 2; link++) {
-      for (int i = 0; i < used; i++) {
-        sum += unions[i].loadEnds(from, to - 1, link);
-      }
+    for (int i = 0; i < used; i++) {
+      sum += unions[i].loadEnds(from, loadedTo - 1, 0);
+    }
+    for (int i = 0; i < used; i++) {
+      sum += unions[i].loadRange(from, loadedTo);
     }
     PrefetchBatch.keep(sum);
   }

@@ -81,7 +81,7 @@ public final class UnionPostings implements WordClause {
    */
   public void addIntersection(List<Postings> all, boolean inHeadline) {
 
-    if (all.size() == 1 && !inHeadline) {
+    if (all.size() == 1 && (!inHeadline || all.getFirst().isAllInHeadline())) {
       add(all.getFirst());
       return;
     }
@@ -108,6 +108,7 @@ public final class UnionPostings implements WordClause {
 
   /** Adds postings in any order, which it does not change. */
   public void addPool(IntsRef postings) {
+    passesOfPool = postings.length == 0 ? passesOfPool : 0;
     if (pool.length == 0) {
       pool = postings;
     } else if (postings.length > 0) {
@@ -118,6 +119,71 @@ public final class UnionPostings implements WordClause {
     listed += postings.length;
     readCost += postings.length;
     hasHeadline |= postings.length > 0;
+  }
+
+  /** The same for ascending ones. */
+  public void addSortedPool(IntsRef postings) {
+    boolean wasEmpty = pool.length == 0;
+    boolean wasSorted = wasEmpty || passesOfPool > MAX_PASSES_OF_POOL;
+    addPool(postings);
+    if (wasSorted && postings.length > 0) {
+      passesOfPool = MAX_PASSES_OF_POOL + 1;
+      if (!wasEmpty) {
+        Arrays.sort(pool.ints);
+      }
+    }
+  }
+
+  /** Adds another's members, but for any that it has put off. */
+  public void addGauged(UnionPostings other) {
+    for (int i = 0; i < other.lists.size(); i++) {
+      add(other.lists.get(i));
+    }
+    for (int i = 0; i < other.conjunctions.size(); i++) {
+      add(other.conjunctions.get(i));
+    }
+    if (other.passesOfPool > MAX_PASSES_OF_POOL) {
+      addSortedPool(other.pool);
+    } else {
+      addPool(other.pool);
+    }
+  }
+
+  /** Whether it is not too long to read, and may have far fewer postings than it counts for. */
+  public boolean mayShrinkBeside(UnionPostings other, int longest) {
+    return size() <= longest
+        && (!conjunctions.isEmpty() || (!lists.getFirst().isDense() && other.size() >= size() / 2));
+  }
+
+  /**
+   * Appends its {@linkplain PostingList postings}, less those that another union has as well.
+   * Returns false, with none appended, if they are more than so many. It leaves the batch alone.
+   */
+  public boolean appendRest(@Nullable UnionPostings other, int most, IntsRefBuilder rest) {
+    int before = rest.length();
+    UnionScratch.Frame frame = scratch.settling();
+    IntsRefBuilder found = scratch.emptyPool();
+    long span = (long) segmentSize * (DocBatch.CAPACITY / 2) / Math.max(1, size());
+    for (int from = 0; from < segmentSize && !isEmpty(); ) {
+      int to = (int) Math.min(segmentSize, from + span);
+      found.clear();
+      if (!collect(from, to, false, found) || found.length() > DocBatch.CAPACITY) {
+        span /= 2;
+        if (span > 0) {
+          continue;
+        }
+      } else if (found.length() > 0) {
+        System.arraycopy(found.ints(), 0, frame.docs, 0, found.length());
+        appendRest(other, Shortcut.Values.sortDistinct(frame.docs, found.length()), frame, rest);
+      }
+      // It gives up as soon as it has found twice the share that it has read.
+      if (span == 0 || rest.length() - before > Math.min(most, 16 + 2L * most * to / segmentSize)) {
+        rest.setLength(before);
+        return false;
+      }
+      from = to;
+    }
+    return true;
   }
 
   /**
@@ -236,6 +302,18 @@ public final class UnionPostings implements WordClause {
     return sum;
   }
 
+  /** The same for all that a {@link #cover} of a range will read of its sorted lists. */
+  int loadRange(int from, int to) {
+    int sum = 0;
+    for (int i = 0; i < lists.size(); i++) {
+      sum += lists.get(i).loadRange(from, to, Integer.MAX_VALUE);
+    }
+    for (int i = 0; i < conjunctions.size(); i++) {
+      sum += conjunctions.get(i).loadRange(from, to);
+    }
+    return sum;
+  }
+
   /** As {@link Postings#mark}. */
   public void mark(DocMarks marks, int mark) {
     mark(marks, mark, scratch.frame);
@@ -268,6 +346,12 @@ public final class UnionPostings implements WordClause {
       }
     }
     return count;
+  }
+
+  /** Whether {@link #cover} sets the bits of its members alone. */
+  boolean coversExactly() {
+    gauge();
+    return conjunctions.stream().allMatch(Conjunction::coversExactly);
   }
 
   boolean isOneList() {
@@ -378,9 +462,32 @@ public final class UnionPostings implements WordClause {
 
   private void addTo(UnionPostings other) {
     gauge();
-    lists.forEach(other::add);
-    conjunctions.forEach(other::add);
-    other.addPool(pool);
+    other.addGauged(this);
+  }
+
+  /** For some ascending docs of a frame. */
+  private void appendRest(
+      @Nullable UnionPostings other, int count, UnionScratch.Frame frame, IntsRefBuilder rest) {
+    int[] marks = frame.marks.marks;
+    frame.marks.start(frame.docs, count);
+    mark(frame.marks, MEMBER, frame.inner());
+    int members = 0;
+    for (int i = 0; i < count; i++) {
+      frame.docs[members] = frame.docs[i];
+      frame.places[members] = marks[i];
+      members += marks[i] / MEMBER;
+    }
+    if (members > 0) {
+      frame.marks.start(frame.docs, members);
+      if (other != null) {
+        other.mark(frame.marks, MEMBER, frame.inner());
+      }
+    }
+    for (int i = 0; i < members; i++) {
+      if ((frame.places[i] & ~marks[i]) != 0) {
+        rest.append(PostingList.posting(frame.docs[i], frame.places[i] & Postings.IN_HEADLINE));
+      }
+    }
   }
 
   private int keep(int[] docs, int count, boolean inHeadline) {
@@ -409,6 +516,8 @@ public final class UnionPostings implements WordClause {
   }
 
   private boolean collectPool(int from, int to, boolean inHeadline, IntsRefBuilder into) {
+    // Unsorted, it would be too long for any range.
+    passesOfPool = Math.max(passesOfPool, pool.length > MAX_COLLECTED ? MAX_PASSES_OF_POOL : 0);
     int first = startOfPool(from);
     int end = endOfPool(first, to);
     if (into.length() + end - first > MAX_COLLECTED) {

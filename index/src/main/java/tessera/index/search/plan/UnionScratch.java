@@ -46,6 +46,7 @@ public final class UnionScratch {
   private final int[] passed = new int[DocBatch.CAPACITY + 1];
   private final int[] appended = new int[4 * DocBatch.CAPACITY];
   private final IntsRefBuilder pool = new IntsRefBuilder();
+  private @Nullable Frame settling;
   private int draws;
 
   /** As {@link DocFilter#keep}, for a test that takes a batch of ascending docs. */
@@ -69,6 +70,12 @@ public final class UnionScratch {
       }
     }
     return kept;
+  }
+
+  /** A frame that no test of some docs has in use. */
+  Frame settling() {
+    settling = settling == null ? new Frame() : settling;
+    return settling;
   }
 
   /** The docs that pass, and then -1, until the next call. */

@@ -12,12 +12,14 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.Quorum;
 import tessera.index.search.plan.Sieve;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.segment.Segment;
@@ -121,6 +123,54 @@ class SieveTest {
     BitSet passed = readAll(new Sieve(two, 2, false, List.of(), SIZE)::read, new Random(seed));
 
     assertThat(passed.cardinality()).isBetween(1, two.getFirst().size() / 10);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aQuorumListsJustTheDocsThatLackSoMany(int seed) {
+    Random random = new Random(seed);
+    int lacking = seed % 3;
+    List<Drawn> all = new ArrayList<>();
+    while (all.size() <= lacking + seed % 4) {
+      Drawn one = draw(random, 2);
+      if (Quorum.suits(List.of(one.union), lacking)) {
+        all.add(one);
+      }
+    }
+    BitSet expected = new BitSet();
+    int[] held = new int[SIZE];
+    all.forEach(one -> one.model.members.stream().forEach(doc -> held[doc]++));
+    IntStream.range(0, SIZE)
+        .filter(doc -> held[doc] == all.size() - lacking)
+        .forEach(expected::set);
+
+    double share = random.nextDouble(0.001, 1);
+    Reader quorum =
+        (from, to, _, into) -> Quorum.read(unionsOf(all), lacking, share, from, to, into);
+
+    assertThat(readAll(quorum, random)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRestHasJustWhatAUnionAddsToAnother(int seed) {
+    Random random = new Random(seed);
+    Drawn own = draw(random, 2);
+    Drawn other = draw(random, 1);
+    BitSet added = (BitSet) own.model.members.clone();
+    added.andNot(other.model.members);
+    BitSet raised = (BitSet) own.model.inHeadline.clone();
+    raised.andNot(other.model.inHeadline);
+    added.or(raised);
+    own.union.gauge();
+    IntsRefBuilder rest = new IntsRefBuilder();
+
+    assertThat(own.union.appendRest(other.union, 1 << 24, rest)).isTrue();
+    assertThat(Arrays.copyOf(rest.ints(), rest.length()))
+        .isEqualTo(
+            added.stream()
+                .map(doc -> PostingList.posting(doc, own.model.inHeadline.get(doc) ? 1 : 0))
+                .toArray());
   }
 
   /** As {@link Clause#read}. */

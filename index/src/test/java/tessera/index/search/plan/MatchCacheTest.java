@@ -2,35 +2,91 @@ package tessera.index.search.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.index.search.plan.MatchCache.Entry;
 
 class MatchCacheTest {
-  private static final int BUDGET = 1 << 20;
+  private static final int SIZE_BYTES = 1 << 17;
 
-  private final MatchCache cache = new MatchCache(BUDGET);
+  private final MatchCache cache = new MatchCache(SIZE_BYTES, Arena.ofAuto());
 
   @Test
-  void admitsAKeyOnlyWhenItIsSeenAgain() {
-    assertThat(cache.get(new long[] {1, 2, 3})).isNull();
-    assertThat(cache.get(new long[] {1, 2, 3})).extracting(entry -> entry.frontier).isEqualTo(0);
-    assertThat(cache.sizeBytes()).isZero();
+  void givesWhatWasLastPutForJustThatKeyAndSegment() {
+    cache.put(key(1), 7, new int[] {1, 2, 3}, 2);
+    cache.put(key(1), 8, new int[] {4}, 1);
+    cache.put(key(1), 8, new int[] {5, 6}, 2);
+
+    assertThat(cache.get(key(1), 7)).containsExactly(1, 2);
+    assertThat(cache.get(key(1), 8)).containsExactly(5, 6);
+    assertThat(cache.get(key(1), 9)).isNull();
+    assertThat(cache.get(key(2), 7)).isNull();
   }
 
   @Test
-  void staysWithinItsBudgetAndKeepsWhatIsInUse() {
-    Entry inUse = new Entry(new long[] {0, 0}, new int[10], 10, 99);
-    cache.put(inUse);
-    int lost = 0;
-    for (int i = 1; i <= 10_000; i++) {
-      cache.put(new Entry(new long[] {i, 7}, new int[2_000], 2_000, 5_000));
-      assertThat(cache.sizeBytes()).isBetween(0L, (long) BUDGET);
-      if (!inUse.equals(cache.get(inUse.key))) {
-        lost++;
-        cache.put(inUse);
+  void keepsWhatIsInUseAndDropsTheRest() {
+    cache.put(key(0), 1, new int[] {42}, 1);
+    for (int i = 1; i <= 1_000; i++) {
+      cache.put(key(i), 1, valueOf(i), valueOf(i).length);
+      assertThat(cache.get(key(0), 1)).containsExactly(42);
+    }
+    assertThat(cache.get(key(1), 1)).isNull();
+    assertThat(cache.get(key(1_000), 1)).isEqualTo(valueOf(1_000));
+  }
+
+  @Test
+  void aKeyThatWasDroppedGetsANewNumber() {
+    MatchCache.Shelf first = cache.shelf(key(0), List.of());
+    assertThat(cache.shelf(key(0), List.of()))
+        .isEqualTo(new MatchCache.Shelf(cache, first.key(), false));
+    for (int i = 1; i <= 1_000; i++) {
+      cache.put(key(i), 1, valueOf(i), valueOf(i).length);
+    }
+    MatchCache.Shelf second = cache.shelf(key(0), List.of());
+
+    assertThat(first.isNew() && second.isNew()).isTrue();
+    assertThat(second.key()).isNotEqualTo(first.key());
+  }
+
+  @Test
+  void aReaderNeverGetsWhatAWriterHasTorn() {
+    long hits = IntStream.range(0, 4).parallel().mapToLong(this::readAndWrite).sum();
+
+    assertThat(hits).isPositive();
+  }
+
+  @Test
+  void keysDifferWhereTheirPartsEnd() {
+    MatchKey first = MatchKey.of(MatchKey.Kind.FORM).add("ab").add("c").build();
+
+    assertThat(first).isNotEqualTo(MatchKey.of(MatchKey.Kind.FORM).add("a").add("bc").build());
+    assertThat(MatchKey.of(MatchKey.Kind.FORM).add("x".repeat(MatchKey.MAX_INTS)).build()).isNull();
+  }
+
+  private long readAndWrite(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long hits = 0;
+    for (int i = 0; i < 30_000; i++) {
+      int number = random.nextInt(100);
+      int[] value = cache.get(key(number), 1);
+      if (value == null) {
+        cache.put(key(number), 1, valueOf(number), valueOf(number).length);
+      } else {
+        assertThat(value).isEqualTo(valueOf(number));
+        hits++;
       }
     }
-    // The hand turns some 150 times. Only another key in the same slot may displace it.
-    assertThat(lost).isLessThan(20);
+    return hits;
+  }
+
+  private static int[] valueOf(int number) {
+    return IntStream.range(number, number + 900 + number % 7).toArray();
+  }
+
+  private static MatchKey key(int number) {
+    return Objects.requireNonNull(MatchKey.of(MatchKey.Kind.FORM).add(number).build());
   }
 }
