@@ -1,5 +1,9 @@
 package tessera.acceptance;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,10 +85,40 @@ class FollowerIT {
       source.up();
       rewrite(driver, far);
 
+      switchUnderWrites(driver, follower, near);
+      switchUnderWrites(driver, source, far);
+
       Audit.readEverything(driver);
       Verdict verdict = Audit.check(driver, LIMITS, true);
       assertThat(verdict.violations()).isEmpty();
       assertThat(verdict.coverage().endStateCompared()).isTrue();
+    }
+  }
+
+  /** The clients of the old owner go on as they were. */
+  private void switchUnderWrites(Driver driver, LocalCluster heir, List<String> old) throws Exception {
+    String http = heir.addresses().getLast().http();
+    try (var writer = Executors.newSingleThreadExecutor()) {
+      Future<Answer> written = writer.submit(() -> rewrite(driver, old));
+      assertThat(Release.THIS.run("promote", "--to", http, "--timeout=90s")).contains("takes the writes");
+      written.get();
+    }
+    rewrite(driver, old);
+    assertThat(driver.status(old.getFirst()).orElseThrow().has("following")).isTrue();
+  }
+
+  @Test
+  void theManualsRecipesWorkAsWrittenUnderTls() throws Exception {
+    try {
+      String said =
+          Manual.run(
+              Manual.block("followers.md", "Try it", "sh") + Manual.block("followers.md", "Promoting", "sh"),
+              directory,
+              Map.of());
+
+      assertThat(said).containsSubsequence("follows 127.0.0.1", "Copper kettle", "takes the writes", "follows 127.0.0.1");
+    } finally {
+      Manual.run("tessera cluster down --dir east; tessera cluster down --dir west || true", directory, Map.of());
     }
   }
 

@@ -49,6 +49,7 @@ import tessera.cluster.net.RememberingResolverProvider;
       ReindexCommand.class,
       SynonymsCommand.class,
       HandoverCommand.class,
+      PromoteCommand.class,
       RemoveCommand.class,
       RecoverCommand.class
     })

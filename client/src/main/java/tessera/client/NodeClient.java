@@ -112,6 +112,11 @@ public final class NodeClient implements AutoCloseable {
     return call(Request.json("POST", "/v1/cluster/handover", Reply.JSON.writeValueAsString(body)));
   }
 
+  /** Has this node's cluster, a follower, take the writes over from its source. */
+  public Reply promote() throws IOException {
+    return call(Request.json("POST", "/v1/cluster/promote", "{}"));
+  }
+
   /** What a new follower of the cluster must know. */
   public Reply asSource() throws IOException {
     return call(Request.json("POST", "/v1/cluster/source", "{}"));

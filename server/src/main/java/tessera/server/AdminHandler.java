@@ -155,7 +155,7 @@ final class AdminHandler {
   }
 
   /** For an action that tests for itself, when it acts, that the cluster still calls for it. */
-  private static <T> void ifStillWanted(
+  static <T> void ifStillWanted(
       Exchange exchange, Supplier<CompletableFuture<T>> action, Function<T, Response> answer) {
     exchange.change(
         SETTLING,

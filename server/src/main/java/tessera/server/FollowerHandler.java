@@ -29,6 +29,14 @@ final class FollowerHandler {
                     .putPOJO("peers", source.peers())));
   }
 
+  void promote(Exchange exchange) {
+    Arguments.of(exchange).refuseRest();
+    AdminHandler.ifStillWanted(
+        exchange,
+        service::promote,
+        timeline -> Response.json(Json.MAPPER.createObjectNode().put("promotions", timeline)));
+  }
+
   /** Adds {@code following} to a status, if the node's cluster is a follower. */
   static void describe(NodeStatus node, ObjectNode status) {
     NodeStatus.Following following = node.following();

@@ -123,7 +123,9 @@ final class Routes implements Application {
     add(ADMIN, "POST", "/v1/cluster/handover", "handover", admin::handOver);
     add(ADMIN, "POST", "/v1/cluster/recover", "recover", admin::recover);
     add(ADMIN, "POST", "/v1/cluster/remove", "remove", admin::remove);
-    add(ADMIN, "POST", "/v1/cluster/source", "source", new FollowerHandler(service)::asSource);
+    var following = new FollowerHandler(service);
+    add(ADMIN, "POST", "/v1/cluster/source", "source", following::asSource);
+    add(ADMIN, "POST", "/v1/cluster/promote", "promote", following::promote);
 
     var configs = searches.newConfigs();
     var changes = new ConfigChangeHandler(service, configs);

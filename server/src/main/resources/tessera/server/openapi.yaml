@@ -589,6 +589,24 @@ paths:
                   peers: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/cluster/promote:
+    post:
+      operationId: promote
+      tags: [operations]
+      summary: Have this follower cluster take the writes over from its source
+      description: It loses nothing. After `unavailable`, which says what it waits for, repeat it.
+      responses:
+        "200":
+          description: This cluster takes the writes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [promotions]
+                properties:
+                  promotions: {type: integer, format: int64, description: How many its history has had.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/cluster/recover:
     post:
       operationId: recover

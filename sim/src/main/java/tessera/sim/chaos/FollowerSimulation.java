@@ -1,5 +1,7 @@
 package tessera.sim.chaos;
 
+import java.util.Comparator;
+import tessera.cluster.api.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,11 +17,11 @@ import tessera.sim.world.World;
 
 /**
  * One seed on a cluster and its follower: clients use both, through a storm in each and faults of
- * the link between them, and then the calm in which the follower must catch up.
+ * the link between them, perhaps with promotions, and then the calm in which the follower must catch up.
  */
 public final class FollowerSimulation {
   public static final List<String> REQUIRED_COVERAGE =
-      List.of("takeovers", "link faults", "long cuts of the link", "followers that caught up");
+      List.of("takeovers", "link faults", "long cuts of the link", "followers that caught up", "promotions", "runs with a return");
 
   private final World world;
   private final Dice dice;
@@ -35,7 +37,9 @@ public final class FollowerSimulation {
     int partitions = dice.chance(0.6) ? 1 : 2;
     Layout layout = Layout.draw(dice).withPartitions(partitions);
     source = new Cluster(world, layout.withNodes(drawNodes(partitions)));
-    follower = source.newFollower(layout.withNodes(drawNodes(partitions)));
+    int own = dice.chance(0.7) ? partitions : dice.chance(0.2) ? 4 : 3 - partitions;
+    world.coverage().count("followers of %d partitions by %d".formatted(partitions, own));
+    follower = source.newFollower(layout.withPartitions(own).withNodes(drawNodes(own)));
     link = Cluster.around(follower.machines().toArray(Machine[]::new));
     oneWay = dice.millis(1, 40);
   }
@@ -68,6 +72,9 @@ public final class FollowerSimulation {
     if (dice.chance(0.6)) {
       strikeLinkSoon(clients);
     }
+    if (dice.chance(0.6)) {
+      promoteSoon();
+    }
     world.runFor(Duration.ofSeconds(dice.between(8, 20)));
     calm = true;
     storms.forEach(Storm::stop);
@@ -76,13 +83,52 @@ public final class FollowerSimulation {
       cutLinkForLong(clients);
     }
     clients.stop();
-    if (new Recovery(source, dice).needsNoForce() && new Recovery(follower, dice).needsNoForce()) {
+    // A command that was under way has ended by then.
+    world.runFor(Duration.ofSeconds(9));
+    if (bothRecover()) {
+      requireAnOwner();
       clients.finish();
       world.coverage().count("followers that caught up");
       source.withPartner().forEach(each -> new Tidiness(each).require(dice.chance(0.01)));
     } else {
       clients.checkUnfinished();
     }
+  }
+
+  /** Either may depend on the other, so one that cannot recover is looked at first. */
+  private boolean bothRecover() {
+    return source.withPartner().stream()
+        .sorted(Comparator.comparing(each -> new FaultModel(each).canHaveEvidence()))
+        .allMatch(each -> new Recovery(each, dice).needsNoForce());
+  }
+
+  private void requireAnOwner() {
+    source.await(
+        "exactly one cluster takes writes",
+        () ->
+            source.withPartner().stream()
+                    .filter(each -> each.primary().store().lineage().takesWrites())
+                    .count()
+                == 1);
+    long promotions = source.primary().store().lineage().timeline();
+    world.coverage().add("promotions", promotions);
+    world.coverage().add("runs with a return", promotions > 1 ? 1 : 0);
+  }
+
+  /** Operators ask any node of either cluster, and do not wait for each other. */
+  private void promoteSoon() {
+    world.after(
+        dice.millis(300, 6_000),
+        () -> {
+          Machine asked = dice.pick(dice.pick(source.withPartner()).machines());
+          if (!calm && asked.isRunning()) {
+            world.note(() -> "*** " + asked + " is asked to promote its cluster");
+            var _ = asked.call(Service::promote);
+          }
+          if (!calm) {
+            promoteSoon();
+          }
+        });
   }
 
   private void perhapsStorm(Cluster cluster, Clients clients, List<Storm> storms) {

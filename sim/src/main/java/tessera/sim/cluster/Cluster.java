@@ -498,11 +498,34 @@ public final class Cluster {
   public void addSettingsTo(History clients) {
     history.earlierFormats().ifPresent(clients::add);
     lag.limits().forEach(clients::add);
-    history.lagSeqs().forEach(seq -> clients.add(new History.LagChange(seq)));
+    withPartner().stream()
+        .flatMap(each -> each.history.lagSeqs().stream())
+        .distinct()
+        .forEach(seq -> clients.add(new History.LagChange(seq)));
   }
 
   public List<History.SeqJump> seqJumps() {
-    return Stream.concat(rounds.seqJumps().stream(), doubts.jumps().stream()).toList();
+    return Stream.of(rounds.seqJumps(), doubts.jumps(), jumpsSinceAPromotion())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** No invariant follows the seqs across a promotion, but only a doubt may have made them jump. */
+  private List<History.SeqJump> jumpsSinceAPromotion() {
+    List<History.SeqJump> jumps = new ArrayList<>();
+    if (partner != null && world.coverage().of("claims in doubt") > 0) {
+      for (Machine machine : Stream.concat(running().stream(), partner.running().stream()).toList()) {
+        if (machine.store().config().isPresent() && machine.store().lineage().timeline() > 0) {
+          try (Snapshot newest = machine.store().snapshots().newest()) {
+            newest.manifest().orElseThrow().history().givenUp().stream()
+                .map(range -> new History.SeqJump(range.firstSeq() - 1, range.lastSeq() + 1))
+                .forEach(jumps::add);
+          }
+        }
+      }
+    }
+    return jumps;
   }
 
   /** Each rise of the version floor that a node has committed. */

@@ -41,6 +41,9 @@ final class OneOrderOfRounds implements Invariant {
   private final Map<Machine, LogId> checked = new HashMap<>();
   private final Map<Machine, Long> shownEarly = new HashMap<>();
 
+  /** Once its cluster has handed over to a follower, its rounds hold copies. */
+  private boolean isOver;
+
   OneOrderOfRounds(Cluster cluster) {
     this.cluster = cluster;
     partitions = new ArrayList<>(Collections.nCopies(cluster.layout().partitions(), Progress.NONE));
@@ -64,6 +67,10 @@ final class OneOrderOfRounds implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     Store store = machine.store();
+    isOver |= store.lineage().follows();
+    if (isOver) {
+      return;
+    }
     checkEarlyState(machine, store.snapshots().readableSeq());
     if (!store.identity().groupId().isPartitioned()
         || store.log().committed().equals(checked.put(machine, store.log().committed()))) {
