@@ -102,7 +102,7 @@ final class Market {
         query.remove(member);
       }
     }
-    return query.has("distinct") ? query : query.without("count_distinct");
+    return query.has("distinct") ? query : query.without(List.of("count_distinct", "members"));
   }
 
   private static boolean suits(JsonNode part, Schema schema) {
