@@ -1,9 +1,5 @@
 package tessera.acceptance;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +9,12 @@ import static tessera.acceptance.Testbed.PATIENCE;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,11 +96,13 @@ class FollowerIT {
   }
 
   /** The clients of the old owner go on as they were. */
-  private void switchUnderWrites(Driver driver, LocalCluster heir, List<String> old) throws Exception {
+  private void switchUnderWrites(Driver driver, LocalCluster heir, List<String> old)
+      throws Exception {
     String http = heir.addresses().getLast().http();
     try (var writer = Executors.newSingleThreadExecutor()) {
       Future<Answer> written = writer.submit(() -> rewrite(driver, old));
-      assertThat(Release.THIS.run("promote", "--to", http, "--timeout=90s")).contains("takes the writes");
+      assertThat(Release.THIS.run("promote", "--to", http, "--timeout=90s"))
+          .contains("takes the writes");
       written.get();
     }
     rewrite(driver, old);
@@ -112,13 +114,19 @@ class FollowerIT {
     try {
       String said =
           Manual.run(
-              Manual.block("followers.md", "Try it", "sh") + Manual.block("followers.md", "Promoting", "sh"),
+              Manual.block("followers.md", "Try it", "sh")
+                  + Manual.block("followers.md", "Promoting", "sh"),
               directory,
               Map.of());
 
-      assertThat(said).containsSubsequence("follows 127.0.0.1", "Copper kettle", "takes the writes", "follows 127.0.0.1");
+      assertThat(said)
+          .containsSubsequence(
+              "follows 127.0.0.1", "Copper kettle", "takes the writes", "follows 127.0.0.1");
     } finally {
-      Manual.run("tessera cluster down --dir east; tessera cluster down --dir west || true", directory, Map.of());
+      Manual.run(
+          "tessera cluster down --dir east; tessera cluster down --dir west || true",
+          directory,
+          Map.of());
     }
   }
 

@@ -1,11 +1,11 @@
 package tessera.sim.chaos;
 
-import java.util.Comparator;
-import tessera.cluster.api.Service;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import tessera.cluster.api.Service;
 import tessera.sim.client.Clients;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -17,11 +17,18 @@ import tessera.sim.world.World;
 
 /**
  * One seed on a cluster and its follower: clients use both, through a storm in each and faults of
- * the link between them, perhaps with promotions, and then the calm in which the follower must catch up.
+ * the link between them, perhaps with promotions, and then the calm in which the follower must
+ * catch up.
  */
 public final class FollowerSimulation {
   public static final List<String> REQUIRED_COVERAGE =
-      List.of("takeovers", "link faults", "long cuts of the link", "followers that caught up", "promotions", "runs with a return");
+      List.of(
+          "takeovers",
+          "link faults",
+          "long cuts of the link",
+          "followers that caught up",
+          "promotions",
+          "runs with a return");
 
   private final World world;
   private final Dice dice;

@@ -515,7 +515,8 @@ public final class Cluster {
   private List<History.SeqJump> jumpsSinceAPromotion() {
     List<History.SeqJump> jumps = new ArrayList<>();
     if (partner != null && world.coverage().of("claims in doubt") > 0) {
-      for (Machine machine : Stream.concat(running().stream(), partner.running().stream()).toList()) {
+      for (Machine machine :
+          Stream.concat(running().stream(), partner.running().stream()).toList()) {
         if (machine.store().config().isPresent() && machine.store().lineage().timeline() > 0) {
           try (Snapshot newest = machine.store().snapshots().newest()) {
             newest.manifest().orElseThrow().history().givenUp().stream()
