@@ -27,7 +27,11 @@ final class IdenticalSearches {
   private static final int SLOTS = 256;
   private static final int MOST_REQUEST_BYTES = 4 << 10;
   private static final int MOST_KEPT_BYTES = 16 << 10;
-  private static final long HOT_NANOS = MILLISECONDS.toNanos(50);
+
+  /** How long a hot request's answer serves, and how long the request stays hot. */
+  private static final long SERVING_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long HOT_NANOS = MILLISECONDS.toNanos(250);
 
   /** A quicker search holds up few others, and its answer is not worth a copy. */
   private static final long COSTLY_NANOS = MILLISECONDS.toNanos(1);
@@ -65,6 +69,7 @@ final class IdenticalSearches {
     final CompletableFuture<@Nullable Answer> ended = new CompletableFuture<>();
 
     volatile boolean isHot;
+    volatile boolean wasFollowed;
     volatile long endNanos;
 
     Run(Request request, Token snapshot, boolean isHot) {
@@ -74,7 +79,15 @@ final class IdenticalSearches {
     }
 
     boolean isCurrentAt(long nanos) {
-      return !ended.isDone() || nanos - endNanos < (isHot ? HOT_NANOS : 0);
+      return hasNotEndedBefore(isHot ? nanos - SERVING_NANOS : nanos);
+    }
+
+    boolean makesHotAt(long nanos) {
+      return wasFollowed && hasNotEndedBefore(nanos - HOT_NANOS);
+    }
+
+    private boolean hasNotEndedBefore(long nanos) {
+      return !ended.isDone() || nanos - endNanos < 0;
     }
   }
 
@@ -106,14 +119,15 @@ final class IdenticalSearches {
     int slot = request.slot();
     Run other = runs.get(slot);
     boolean isCurrent = other != null && other.isCurrentAt(exchange.startNanos());
-    boolean isLike = other != null && isCurrent && other.request.isLike(request);
+    boolean isLike = other != null && other.request.isLike(request);
     Runnable again = () -> answer(exchange, read, prepare, compute, onShared);
-    if (other != null && isLike && other.snapshot.equals(read.token())) {
+    if (other != null && isCurrent && isLike && other.snapshot.equals(read.token())) {
       follow(other, read, onShared, again);
     } else if (isCurrent && !isLike) {
       compute.accept(prepare.get());
     } else {
-      Run own = new Run(request, read.token(), other != null && isLike && other.isHot);
+      boolean isHot = other != null && isLike && other.makesHotAt(exchange.startNanos());
+      Run own = new Run(request, read.token(), isHot);
       Pages pages = prepare.get();
       if (runs.compareAndSet(slot, other, own)) {
         read.tellOfEnd(response -> end(slot, own, response, pages));
@@ -124,6 +138,7 @@ final class IdenticalSearches {
 
   private void follow(Run run, PinnedRead read, Consumer<Answer> onShared, Runnable again) {
     run.isHot = true;
+    run.wasFollowed = true;
     Runnable send =
         () -> {
           Answer answer = run.ended.resultNow();
