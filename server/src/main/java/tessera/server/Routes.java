@@ -203,7 +203,7 @@ final class Routes implements Application {
 
   /** Only shoppers' reads wait their turn and are shed. Writes and health checks pass them. */
   private static Consumer<Exchange> queued(Consumer<Exchange> handler) {
-    return exchange -> exchange.enqueue(handler);
+    return new Exchange.Queued(handler);
   }
 
   /** Takes any body that a right path would, so that a mistyped path is not called too large. */

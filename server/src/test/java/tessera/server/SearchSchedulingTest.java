@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.client.Reply;
@@ -152,6 +153,47 @@ class SearchSchedulingTest extends ServerFixture {
         .allMatch(line -> line.contains("{\"limit\":1000") && line.endsWith("xx..."))
         .allMatch(line -> line.contains("profile {\"micros\":{") && line.contains("\"hits\":1000"))
         .allMatch(line -> line.length() < 2500);
+  }
+
+  @Test
+  void aLongSearchHoldsUpNoOtherOfItsLoop() throws IOException {
+    int loops = Runtime.getRuntime().availableProcessors();
+    assumeTrue(loops > 1);
+    limit(AMPLE, AMPLE);
+    JsonNode expected = ok(client.search(SHOPPER));
+    String several = "{\"searches\":[" + (SHOPPER + ",").repeat(31) + SHOPPER + "]}";
+    JsonNode expectedOfSeveral = ok(call("POST /v1/searches", several));
+    var slowThread = new AtomicReference<Thread>();
+    var slowly = new AtomicBoolean(true);
+    List<Wire> wires = new ArrayList<>();
+    try {
+      // Connections are dealt to the loops in turn.
+      while (wires.size() <= 2 * loops) {
+        wires.add(connect());
+        ok(wires.getLast().send(Wire.request("GET /health/live", "")).reply());
+      }
+      service.onRevocationCheck =
+          () -> {
+            slowThread.compareAndSet(null, Thread.currentThread());
+            boolean isSlow = slowly.get() && Thread.currentThread().equals(slowThread.get());
+            pause(Duration.ofMillis(isSlow ? 100 : 0));
+          };
+      wires.getFirst().send(Wire.request("POST /v1/searches", several));
+      await("the long one to run", () -> slowThread.get() != null);
+      Wire status = wires.getLast().send(Wire.request("GET /v1/status", ""));
+      Wire shopper = wires.get(loops).send(Wire.request("POST /v1/search", SHOPPER));
+      assertThat(ok(shopper.reply())).isEqualTo(expected);
+      assertThat(service.pins).as("the long one is unanswered").hasSize(1);
+
+      slowly.set(false);
+      assertThat(ok(wires.getFirst().reply())).isEqualTo(expectedOfSeveral);
+      ok(status.reply());
+    } finally {
+      slowly.set(false);
+      for (Wire wire : wires) {
+        wire.close();
+      }
+    }
   }
 
   @Test

@@ -283,6 +283,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent && loop.isInRead()) {
+      // The request before it may have been deferred too.
+      loop.defer(() -> userEventTriggered(context, event));
+      return;
+    }
     inputEnded |= event instanceof SslCloseCompletionEvent;
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;

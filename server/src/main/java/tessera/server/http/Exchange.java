@@ -167,11 +167,15 @@ public final class Exchange implements Requester {
     client.refusalIfOverdue().ifPresentOrElse(this::respond, () -> handler.accept(client));
   }
 
-  /**
-   * Has a read handled in its turn, on this or another event loop, unless the node is overloaded.
-   * Call it on the loop, before any work.
-   */
-  public void enqueue(Consumer<Exchange> handler) {
+  /** Has reads handled in their turn, on any event loop, unless the node is overloaded. */
+  public record Queued(Consumer<Exchange> handler) implements Consumer<Exchange> {
+    @Override
+    public void accept(Exchange exchange) {
+      exchange.enqueue(handler);
+    }
+  }
+
+  private void enqueue(Consumer<Exchange> handler) {
     var read = new ReadQueue.Entry(System.nanoTime(), () -> handleWith(handler), this::shed);
     if (!connection.loop().enqueue(read)) {
       shed();
@@ -203,7 +207,9 @@ public final class Exchange implements Requester {
         sent.encode(connection.allocator(), persistence, withBody, System.nanoTime() - startNanos);
     if (connection.loop().inEventLoop()) {
       connection.respond(this, code, encoded, persistence);
-    } else if (!onLoop(() -> connection.respond(this, code, encoded, persistence))) {
+    } else if (!connection
+        .loop()
+        .writeSoon(() -> connection.respond(this, code, encoded, persistence))) {
       encoded.release();
     }
   }
@@ -301,6 +307,8 @@ public final class Exchange implements Requester {
     body.complete();
     if (declined != null) {
       respond(declined);
+    } else if (connection.loop().isInRead() && !(endpoint.handler() instanceof Queued)) {
+      connection.loop().defer(() -> handleWith(endpoint.handler()));
     } else {
       handleWith(endpoint.handler());
     }

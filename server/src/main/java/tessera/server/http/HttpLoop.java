@@ -6,6 +6,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import tessera.index.io.BackgroundWork;
  * <p>Clients reuse the connection that answered last, which is one of the busiest loop, so most
  * requests come to one or two loops. A loop with more than one read therefore calls idle ones.
  */
-final class HttpLoop extends SingleThreadIoEventLoop {
+public final class HttpLoop extends SingleThreadIoEventLoop {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(1);
   private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(10);
 
@@ -31,10 +32,13 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   /** Late reads let the others pass, so a slow second is better waited out than shed. */
   private static final long TOLERATED_BACKLOG_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final ThreadLocal<@Nullable HttpLoop> OF_THREAD = new ThreadLocal<>();
+
   private final HttpLoops group;
   private final ReadQueue reads = new ReadQueue(System.nanoTime(), () -> TOLERATED_BACKLOG_NANOS);
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final Queue<Runnable> answersOfOthers = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> beforePoll = new ArrayDeque<>();
   private final Queue<Runnable> afterPoll = new ArrayDeque<>();
 
@@ -42,6 +46,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   private boolean unfinished;
 
   private long answeredUntilNanos;
+  private boolean isInRead;
   private boolean behind;
   private boolean hasBacklog;
   private volatile boolean idle = true;
@@ -49,6 +54,36 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   HttpLoop(HttpLoops group, Executor executor, IoHandlerFactory transport) {
     super(group, executor, transport);
     this.group = group;
+  }
+
+  /**
+   * For a long read to call now and then, so that it holds up no other. If this thread is a loop,
+   * it reads its sockets, sends the answers that are ready, and calls other loops to its queue.
+   */
+  public static void attendSockets() {
+    HttpLoop loop = OF_THREAD.get();
+    if (loop != null && loop.isInRead) {
+      var _ = loop.runIo();
+      runAll(loop.answersOfOthers);
+      runAll(loop.flushes);
+      loop.callForHelpIfBehind();
+    }
+  }
+
+  /** Whether a read is on the stack, with the thread's buffers. Call it on the loop. */
+  boolean isInRead() {
+    return isInRead;
+  }
+
+  /** Has an answer that another thread made written, or returns false if the loop has stopped. */
+  boolean writeSoon(Runnable write) {
+    answersOfOthers.add(write);
+    try {
+      execute(() -> runAll(answersOfOthers));
+      return true;
+    } catch (RejectedExecutionException stopped) {
+      return !answersOfOthers.remove(write);
+    }
   }
 
   /** Queues a read, or returns false if it is to be refused at once. */
@@ -93,6 +128,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   @Override
   protected boolean hasTasks() {
     return unfinished
+        || isInRead
         || !deferred.isEmpty()
         || !beforePoll.isEmpty()
         || !afterPoll.isEmpty()
@@ -118,6 +154,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected void run() {
+    OF_THREAD.set(this);
     try {
       super.run();
     } finally {
@@ -126,7 +163,7 @@ final class HttpLoop extends SingleThreadIoEventLoop {
   }
 
   private void callForHelpIfBehind() {
-    int queued = reads.size();
+    int queued = reads.size() + (isInRead ? 1 : 0);
     setBehind(queued > 1);
     if (behind) {
       group.wakeIdle(queued / 2);
@@ -150,7 +187,9 @@ final class HttpLoop extends SingleThreadIoEventLoop {
       if (read == null) {
         return false;
       }
+      isInRead = true;
       safeExecute(read);
+      isInRead = false;
       runAll(deferred);
       nowNanos = System.nanoTime();
     }

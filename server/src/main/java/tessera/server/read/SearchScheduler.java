@@ -11,6 +11,7 @@ import tessera.index.SearchProfile;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.answer.DeferredHits;
 import tessera.index.segment.ColdListing;
+import tessera.server.http.HttpLoop;
 
 /**
  * Chooses the thread for a search. One that looks cheap is tried on the event loop. If it outlasts
@@ -39,6 +40,9 @@ final class SearchScheduler implements AutoCloseable {
 
   /** Too short a time in which to allocate much. */
   private static final long METER_NANOS = 100_000;
+
+  /** How long a search may keep its loop from the sockets. */
+  private static final long UNATTENDED_NANOS = MILLISECONDS.toNanos(2);
 
   /** With so many long searches for each of their threads, there is a flood of them. */
   private static final int FLOOD_PER_THREAD = 3;
@@ -197,6 +201,7 @@ final class SearchScheduler implements AutoCloseable {
     private final LongPredicate mayGoOn;
     private final AllocationMeter meter = AllocationMeter.started();
     private long meteredNanos = System.nanoTime();
+    private long attendedNanos = meteredNanos;
 
     Attempt(
         PinnedRead read,
@@ -226,6 +231,12 @@ final class SearchScheduler implements AutoCloseable {
       }
       if (!mayGoOn.test(nowNanos)) {
         throw new OutOfTime();
+      }
+      if (nowNanos - attendedNanos > UNATTENDED_NANOS) {
+        meter.stop();
+        HttpLoop.attendSockets();
+        meter.start();
+        attendedNanos = System.nanoTime();
       }
     }
   }
