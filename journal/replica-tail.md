@@ -30,3 +30,85 @@ Flat out for 45 s through a large merge, at 3,840 searches a second, before any 
 In an open loop at 70% of that rate, 7.9% of the searches were late and 2.9% refused. Background threads took 0.3 cores in a quiet second, and 1.0 while a large merge arrived.
 
 ## What each change gave
+
+### Less work
+
+Shares of different runs, so each is set beside code that did not change. For the read path that is decoding the request and sending the answer, which together take 4.6% above.
+
+| change | before | after |
+| --- | --- | --- |
+| **Members that recur are parsed once** (`SearchJson`, `RecurringMembers`): reading the JSON | 0.24 of that yardstick | 0.12 |
+| The same: making the search from it, less its words, and judging its size | 0.49 | 0.28 |
+| No decoder for short ASCII, no writer for each range, no pattern for an empty query string | 0.82, for both rows above | 0.72 |
+| A cursor's meaning hashes names by their kept hash, and makes no stream | 0.11 | 0.05 |
+| **A checkpoint copies patches in batches,** with the misses overlapped and no array for each | 1.4% of the replica | 0.6%, in a run with fewer updates |
+| A frame's bytes are copied once, where Jackson copied a chunk three times | 0.35% of the replica | None of those frames is left. |
+| A segment that has just been fetched is not taken to be on the disk | 0.5% of the searches' time ran in the disk's pool, in bursts every 4 s | None |
+| The log caches 2 MB in place of 16, unless somebody has lately read further back | A collection copied 46 MB | 37 MB |
+
+So all that an HTTP thread does beside the engine fell from 2.93 to 2.47 of the yardstick, or by a sixth.
+
+A search's JSON took 13 µs for 400 bytes, spread evenly over thirty methods of Jackson's. No setting helps code that is simply cold, so the cure is to run less of it. `SearchJson` only cuts the body into members.
+A list or an object that has been seen twice comes from a table, by its bytes, with what it was last read as under this schema. Anything unusual or wrong goes to Jackson whole, so every refusal is as it was.
+This gain needs requests that repeat their shape, as any shop's do, and no repeated query.
+
+### Background work
+
+It is [the token bucket of the unreleased work](unreleased/the-held-rate.md#background-work-did-not-give-way), with its counting of more steps and its rule of a 2 ms wait. That gave each job a quarter of a core,
+and a large merge has up to four at once: its copy, a smaller one's, a checkpoint and the unmapping. Pauses that overlap are now paid for once, so all of them share a third of a core while reads wait, and take all the slack otherwise.
+A file that the log waits for never pauses, and nor does any once nine are lacking, so a replica cannot fall behind by it. The unreleased work's touching of the heap, and its rule for shedding by the mean wait, came back too.
+
+`SCHED_IDLE` would give the slack exactly. But a process without privileges cannot take a thread out of it again, so a hurried copy would stay starved. `sched_yield` at each step would make copies fifteen times as slow on any shared machine. Both were only reasoned.
+
+### Waiting out a slow second
+
+Shedding began after 0.4 s in which every read had waited 20 ms. But the aim allows 6 ms of a minute's searches to be refused, and 600 ms to be late. Since [late reads let the others pass](the-tail.md#a-short-stall-made-everything-late),
+a backlog hurts only those that are in it. A loop now tolerates a backlog of 250 ms, as the gatherers do one of 400. An overload that lasts is shed that much later.
+
+### A long search
+
+A loop read no socket while it searched, and sent no answer, for up to sixteen times the mean search. So a quarter of the requests waited unseen while other loops were idle.
+A search now lets its loop look at the sockets every 2 ms (`HttpLoop.attendSockets`). That only queues reads, sends finished answers and wakes helpers. Any other request is handled after the search, which has the thread's buffers.
+
+In [a model](../experiments/long_searches.py), with lognormal costs:
+
+| mean search, and how busy | p99 without, ms; late | with |
+| --- | --- | --- |
+| 0.45 ms, 75% | 6.7; none | 5.2; none |
+| 1.3 ms, 75% | 18.1; 0.63% | 13.3; 0.12% |
+| 1.3 ms, 90% | 35.0; 5.1% | 34.4; 3.8% |
+
+Twice as many loops would only halve the chance. A shorter slice would run more searches twice, and a pool for all of them [cost a quarter of the throughput](idle-cores.md).
+
+### Identical searches
+
+`IdenticalSearches` gives one answer to requests that overlap, are alike to the byte, have keys with equal limits, and have each pinned the same snapshot. If the first fails or its client leaves, the others start again.
+Overlap alone leaves a hot query most of a core, since each answer is thrown away as it is done. So once a request has been shared, its answers serve for 50 ms, still only in their own snapshot.
+A client that merely repeats itself shares nothing, so no benchmark is flattered.
+
+| beside 500 shoppers' searches a second, 600 of one costly query; 12 s each, by turns | made to differ by a space | alike |
+| --- | --- | --- |
+| The shoppers' p99, ms | 516, 267 | 28, 23 |
+| Cores in HTTP threads | 2.02, 1.67 | 1.64, 1.46 |
+
+That first version shared only 40% of the flood, since a query cooled whenever a snapshot outlasted its answer. It now stays hot for 250 ms.
+**On ordinary traffic it gains nothing:** flat out, 34 of 54,000 searches were shared.
+
+### The profile
+
+`"profile": true` reads the clock at each change of stage, a dozen times in a search. When it is off each of those is one branch. A search that has left its loop always has one, for the slow log.
+With partitions each ask is marked and each reply ends with its numbers. That needs no gate, since one release answers the whole of a read.
+
+## What segment 6 costs the writes
+
+Two clusters of 400,000 listings ran side by side on the same cores, each under 25,000 updates a second for 30 s. One run, with the rows of order that have since gone.
+
+| | 0.5.0 | with segment 6 |
+| --- | --- | --- |
+| The primary's CPU for each listing of the first load, µs | 37 | 37 |
+| The primary's cores under the updates, less its compiler | 1.18 | 1.28 |
+| MB a second that the standby received; wrote | 10.5; 19.3 | 12.1; 23.4 |
+| Acknowledgement, p50 and p99 in ms | 68, 209 | 75, 175 |
+
+Parsing and the loop grew as much as flushes and merges did, so part of that 8% is the difference between two processes. The new sections' own methods have under 3% of the profile.
+A merge's recipe may take 3/128 of the heap, which by arithmetic covers 6M listings at 4 GiB. The rest of a larger merge is sent whole, as before.
