@@ -148,6 +148,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [A second try at a shop's results page](results-page-cost.md)
 - [One executor for a results page](page-executor.md)
 - [Making matching cheaper](matching-speed.md)
+- [The window, its scores, and the facets' rows](window-and-scores.md)
+- [Products with variants](variants.md)
 
 ## Serving, overload and warm-up
 

@@ -85,7 +85,7 @@ What may eat the gain: an absent term used to read 1.4 bytes a term, which cache
 
 ## The rows of order
 
-They are the least certain piece, and can be reverted alone. They save two dependent reads for each tied listing, but a rank now lies in 16 bytes, so fewer ranks share a line.
+**They were later timed, [lost](window-and-scores.md#the-rows-of-order-did-not-pay), and are gone.** They were the least certain piece. They save two dependent reads for each tied listing, but a rank now lies in 16 bytes, so fewer ranks share a line.
 Ids such as `listing-000123` agree in their heads, and ranks that are floats seldom tie. So the writer counts the ties that rows would break, and leaves them out if those are few.
 
 ## Tests

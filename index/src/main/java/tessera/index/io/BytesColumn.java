@@ -83,6 +83,17 @@ public final class BytesColumn {
     bytes.appendTo(into, offset + start, requireFrom(start, doc));
   }
 
+  /**
+   * A string's first eight bytes, with the first highest and zeros after its end. Two heads that
+   * differ compare, as unsigned, as their strings do.
+   */
+  public long head(int doc) {
+    long start = starts.get(doc);
+    int length = Math.min(Long.BYTES, requireFrom(start, doc));
+    long word = Long.reverseBytes(bytes.longAt(offset + start));
+    return length == 0 ? 0 : word & (-1L << (Byte.SIZE * (Long.BYTES - length)));
+  }
+
   /** Where a doc's string starts in the segment, which is where the one before ends. */
   public long offsetOf(int doc) {
     return offset + starts.get(doc);

@@ -203,6 +203,11 @@ public final class Segment {
     return a.ids.compare(docA, b.ids, docB);
   }
 
+  /** The {@linkplain BytesColumn#head head} of a listing's id. */
+  public long idHead(int doc) {
+    return ids.head(Objects.checkIndex(doc, size));
+  }
+
   /**
    * The first doc that comes strictly after this key in rank order, or {@link #size()}. An empty id
    * gives the first doc whose rank is at most {@code rank}.

@@ -55,7 +55,7 @@ final class MatchWindow {
     if (endSum <= wanted) {
       return ends;
     }
-    RankedDocs sorted = RankedDocs.of(parts, starts, ends);
+    RankedDocs sorted = RankedDocs.of(parts, starts, ends, wanted - startSum, false);
     for (int i = 0; i < wanted - startSum; i++) {
       starts[sorted.part(i)]++;
     }
@@ -64,7 +64,7 @@ final class MatchWindow {
 
   void addTo(Window window, long key, boolean lowerTier) {
     if (window.isOrdered) {
-      RankedDocs sorted = RankedDocs.of(parts, new int[ends.length], ends);
+      RankedDocs sorted = RankedDocs.of(parts, new int[ends.length], ends, wanted, true);
       for (int i = 0; i < Math.min(wanted, endSum); i++) {
         window.add(
             window.slotOf(parts.get(sorted.part(i)).plan.live()), sorted.doc(i), key, lowerTier);

@@ -7,7 +7,8 @@ import tessera.index.segment.Segment;
 
 /**
  * A run of the known matches of each of some parts, merged into rank order. They are merged by rank
- * first, so that an id is read only if its listing ties with one of another part.
+ * first, so that an id is read only if its listing ties with one of another part, at a place that
+ * matters.
  */
 final class RankedDocs {
   private final Segment[] segments;
@@ -17,6 +18,9 @@ final class RankedDocs {
   private final int[] docs;
   private final long[] ranks;
 
+  /** The first bytes of the ids that break ties, in order as signed. */
+  private long[] heads = {};
+
   /** Indexes into those. */
   private final int[] order;
 
@@ -25,8 +29,10 @@ final class RankedDocs {
   /**
    * @param partOf for each of so many docs, the index of its segment. Those ascend, as do the docs
    *     of each.
+   * @param taken so many come before all the others
+   * @param inOrder whether those must also be in order among themselves
    */
-  RankedDocs(Segment[] segments, int[] partOf, int[] docs, int count) {
+  RankedDocs(Segment[] segments, int[] partOf, int[] docs, int count, int taken, boolean inOrder) {
     this.segments = segments;
     this.partOf = partOf;
     this.docs = docs;
@@ -39,12 +45,12 @@ final class RankedDocs {
     if (count > 1 && partOf[0] != partOf[count - 1]) {
       readRanks();
       sort(0, count, false);
-      breakTies();
+      breakTies(inOrder ? 0 : taken, taken);
     }
   }
 
   /** Takes, from each part, the known matches from one index up to another. */
-  static RankedDocs of(List<Matches> parts, int[] starts, int[] ends) {
+  static RankedDocs of(List<Matches> parts, int[] starts, int[] ends, int taken, boolean inOrder) {
     int count = 0;
     for (int part = 0; part < ends.length; part++) {
       count += ends[part] - starts[part];
@@ -59,7 +65,7 @@ final class RankedDocs {
         docs[next] = parts.get(part).known(i);
       }
     }
-    return new RankedDocs(segments, partOf, docs, count);
+    return new RankedDocs(segments, partOf, docs, count, taken, inOrder);
   }
 
   /** The part of the doc with this place in the order. */
@@ -82,9 +88,15 @@ final class RankedDocs {
     }
   }
 
-  private void breakTies() {
+  /** Those that end after one place and start before another. */
+  private void breakTies(int from, int to) {
+    int first = Math.min(from, order.length - 1);
+    while (first > 0 && ranks[order[first - 1]] == ranks[order[first]]) {
+      first--;
+    }
+    int last = Math.min(to, order.length);
     int tiedCount = 0;
-    for (int start = 0, end; start < order.length; start = end) {
+    for (int start = first, end; start < last; start = end) {
       end = endOfTie(start);
       for (int i = start; i < end && part(start) != part(end - 1); i++) {
         merged[tiedCount++] = order[i];
@@ -92,7 +104,7 @@ final class RankedDocs {
     }
     if (tiedCount > 0) {
       loadIds(merged, tiedCount);
-      for (int start = 0, end; start < order.length; start = end) {
+      for (int start = first, end; start < last; start = end) {
         end = endOfTie(start);
         sort(start, end, true);
       }
@@ -115,6 +127,10 @@ final class RankedDocs {
       }
     }
     PrefetchBatch.keep(sum);
+    heads = new long[docs.length];
+    for (int i = 0; i < count; i++) {
+      heads[indexes[i]] = segments[partOf[indexes[i]]].idHead(docs[indexes[i]]) ^ Long.MIN_VALUE;
+    }
   }
 
   /** A stable merge sort of some places, at which the parts ascend and each is in order already. */
@@ -144,7 +160,7 @@ final class RankedDocs {
     while (left < middle && right < end) {
       int a = order[left];
       int b = order[right];
-      int takesRight = byId ? -compareIds(a, b) >>> (Integer.SIZE - 1) : isLess(ranks[a], ranks[b]);
+      int takesRight = byId ? followsById(a, b) : isLess(ranks[a], ranks[b]);
       merged[next++] = a + ((b - a) & -takesRight);
       right += takesRight;
       left += 1 - takesRight;
@@ -153,8 +169,12 @@ final class RankedDocs {
     System.arraycopy(merged, start, order, start, next - start);
   }
 
-  private int compareIds(int a, int b) {
-    return Segment.compareIds(segments[partOf[a]], docs[a], segments[partOf[b]], docs[b]);
+  /** 1 or 0. */
+  private int followsById(int a, int b) {
+    return heads[a] != heads[b]
+        ? isLess(heads[b], heads[a])
+        : -Segment.compareIds(segments[partOf[a]], docs[a], segments[partOf[b]], docs[b])
+            >>> (Integer.SIZE - 1);
   }
 
   /** 1 or 0, as the sign of a difference that allows for overflow, and so not by a branch. */

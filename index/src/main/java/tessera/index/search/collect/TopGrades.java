@@ -92,7 +92,7 @@ final class TopGrades {
     if (limit <= MAX_BOUNDED && grades[groups.size() - 1] == grade) {
       Group last = groups.getLast();
       int place = limit - (count - last.count) - 1;
-      RankedDocs sorted = sorted(last);
+      RankedDocs sorted = sorted(last, place + 1, true);
       return new Hit(grade, false, segments.get(sorted.part(place)), sorted.doc(place));
     }
     Group last = groups.getLast();
@@ -107,7 +107,8 @@ final class TopGrades {
     for (int i = 0; i < groups.size(); i++) {
       Group group = groups.get(i);
       int taken = Math.min(group.count, window.lacking());
-      RankedDocs sorted = window.isOrdered || taken < group.count ? sorted(group) : null;
+      RankedDocs sorted =
+          window.isOrdered || taken < group.count ? sorted(group, taken, window.isOrdered) : null;
       for (int place = 0, run = -1, slot = 0; place < taken; place++) {
         int next = sorted == null ? group.runs[place] : sorted.part(place);
         slot = next == run ? slot : window.slotOf(segments.get(next));
@@ -117,12 +118,12 @@ final class TopGrades {
     }
   }
 
-  private RankedDocs sorted(Group group) {
+  private RankedDocs sorted(Group group, int taken, boolean inOrder) {
     Segment[] byRun = new Segment[segments.size()];
     for (int run = 0; run < byRun.length; run++) {
       byRun[run] = segments.get(run).segment();
     }
-    return new RankedDocs(byRun, group.runs, group.docs, group.count);
+    return new RankedDocs(byRun, group.runs, group.docs, group.count, taken, inOrder);
   }
 
   private void trim() {

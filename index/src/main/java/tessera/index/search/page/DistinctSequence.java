@@ -15,6 +15,7 @@ import tessera.index.search.request.SearchAfter;
  * passed over, the values that are shown become an exclusion, and the planner skips the rest.
  */
 final class DistinctSequence<H extends Ranked> {
+  private static final int MIN_ROUND = 32;
   private static final int MAX_ROUND = 8_192;
 
   /** Excluding a value costs about as much as passing over so many listings. */
@@ -34,6 +35,7 @@ final class DistinctSequence<H extends Ranked> {
   private @Nullable SearchAfter reached;
   private boolean hasEnded;
   private int round;
+  private int roundCount;
   private long passedOver;
   private long hitCount;
 
@@ -71,9 +73,19 @@ final class DistinctSequence<H extends Ranked> {
       }
       hasEnded = read.size() < round;
       reached = hasEnded ? null : read.getLast().place();
-      round = Math.min(MAX_ROUND, 2 * round);
+      round =
+          Math.min(
+              MAX_ROUND, nextRound(read.size(), Math.max(count - page.size(), counted - hitCount)));
     }
     return page;
+  }
+
+  /** The second round asks for what is lacking at the rate of the first. Later ones double. */
+  private int nextRound(int read, long lacking) {
+    boolean isSecond = roundCount++ == 0 && !page.isEmpty();
+    return isSecond
+        ? (int) Math.min(2L * round, 2 * lacking * read / hitCount + MIN_ROUND)
+        : 2 * round;
   }
 
   /** How many hits it has met, on all pages. */

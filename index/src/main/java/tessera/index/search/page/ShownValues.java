@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
+import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
 
 /** The values of one field that the hits so far have had, over all pages. */
@@ -15,6 +16,8 @@ final class ShownValues {
   private final HeapBudget budget;
   private final BytesRefHash values = new BytesRefHash();
   private long sizeBytes;
+  private @Nullable BytesRef last;
+  private int lastNumber;
   private boolean hasHitWithSeveral;
 
   /** For each value, how many listings were passed over for it. */
@@ -38,16 +41,10 @@ final class ShownValues {
    * @return whether the hit is to be shown
    */
   boolean add(List<BytesRef> own) {
-    for (BytesRef value : own) {
-      int known = values.find(value);
-      if (known >= 0) {
-        repeats[known]++;
-        return false;
-      }
-    }
-    for (BytesRef value : own) {
-      values.add(value);
-      sizeBytes += value.length;
+    int known = own.size() == 1 ? addSingle(own.getFirst()) : addSeveral(own);
+    if (known >= 0) {
+      repeats[known]++;
+      return false;
     }
     hasHitWithSeveral |= own.size() > 1;
     if (values.size() > budget.facetValues() || sizeBytes > budget.facetBytes()) {
@@ -57,6 +54,34 @@ final class ShownValues {
     }
     repeats = ArrayUtil.grow(repeats, values.size());
     return true;
+  }
+
+  /** Returns its number if it has been shown, and otherwise -1. */
+  @SuppressWarnings("ReferenceEquality") // A product's variants tend to follow it, with one object.
+  private int addSingle(BytesRef value) {
+    if (value == last) {
+      return lastNumber;
+    }
+    int added = values.add(value);
+    last = value;
+    lastNumber = added < 0 ? ~added : added;
+    sizeBytes += added < 0 ? 0 : value.length;
+    return added < 0 ? lastNumber : -1;
+  }
+
+  /** The same, and it adds none if one has been. */
+  private int addSeveral(List<BytesRef> own) {
+    for (BytesRef value : own) {
+      int known = values.find(value);
+      if (known >= 0) {
+        return known;
+      }
+    }
+    for (BytesRef value : own) {
+      values.add(value);
+      sizeBytes += value.length;
+    }
+    return -1;
   }
 
   SkippedValues toSkip() {
