@@ -74,6 +74,9 @@ class RefinedSearchesIT extends InBothLayouts {
           .containsExactly(2L, 0L, 0L, 1L);
       assertThat(sidebar.facet("category")).containsExactly(new Page.Bucket("Office/Light", 1));
       assertThat(sidebar.facet("seller")).extracting(Page.Bucket::count).containsExactly(1L, 1L);
+      Page swatches = tessera.search(lamps.descending("price").distinct("seller").members(2));
+      assertThat(swatches.members(0)).extracting(Listing::id).containsExactly("potsdam", "berlin");
+      assertThat(swatches.members(1)).extracting(Listing::id).containsExactly("lima");
       Page typing = tessera.search(Query.of("lether la").typos().prefix().suggest(3).fresh());
       assertThat(typing.corrected()).contains("leather la");
       assertThat(typing.suggestions()).containsExactly("leather lamp");

@@ -32,6 +32,8 @@ class ResultsPageTest extends ServerFixture {
     assertThat(hits("distinct=seller&offset=1&limit=2")).containsExactly("c", "d");
     assertThat(ok(search("distinct=seller&count_distinct=true&limit=0")).get("distinct_total"))
         .hasToString("{\"value\":4,\"exact\":true}");
+    assertThat(ok(search("distinct=seller&members=2&limit=1&fields=id")).get("members"))
+        .hasToString("[[{\"id\":\"a\"},{\"id\":\"b\"}]]");
     assertThat(hits("offset=10000")).isEmpty();
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.index.schema.Schema;
+import tessera.store.read.Snapshot;
+import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Facets that choose their own ranges, list part of a tree, or count products. */
@@ -44,6 +46,19 @@ class SidebarTest extends ShopFixture {
             .path("facets");
     assertThat(facets.findValuesAsString("value"))
         .containsExactly("Men/Polos", "Men/Shirts", "rose", "shirt-a");
+  }
+
+  /** So many searches earn the segments their rows, which hold attributes and sets of values. */
+  @Test
+  void countsStayRightHoweverOftenTheyAreAskedFor() {
+    putMany(2, "d", "'category':['Men','Men/Polos'],'specs':{'size':'M','colour':['red','blue']}");
+    String sidebar = "'facets':['specs','specs.colour','specs.size','category','seller']";
+    JsonNode first = answer(sidebar);
+    Snapshot snapshot = catalogue.snapshot();
+    for (int i = 0; i < 200; i++) {
+      assertThat(Json.parse(new Reader().search(snapshot, json(sidebar), null).json()))
+          .isEqualTo(first);
+    }
   }
 
   @Test
