@@ -27,7 +27,7 @@ That fails if a leader has several values: a pin or a better score may leave it 
 
 ## Members
 
-`members` is one more search, for the page's groups together, under the same decisions. A group that has its share is dropped from the next round, so a large seller costs no more than a small one. Partitions take one more round. It has not been timed.
+`members` is one more search, for the page's groups together, under the same decisions. A group that has its share is dropped from the next round, so a large seller costs no more than a small one. Partitions take one more round.
 
 ## Relevance
 
@@ -45,4 +45,14 @@ I expected the share of rank to need a rule of its own, since the best products 
 A quarter of `bazaar`'s searches have `distinct`. As first built, its pages of that class took 1.25 times as long, and **the whole workload 1.09 times** (5,426 and 5,929 µs, one run in step, on a crowded machine).
 Of those 500 µs, finding the leaders took 208, counting groups 57 and scoring 23. I take the rest for searches that now get typos or give up words, which is the point of the change.
 
-COST_AFTER
+Breaking fewer ties and asking for a smaller second round [won back next to nothing](window-and-scores.md#what-each-change-gained-by-itself).
+
+`bazaar`'s pages with `"distinct": "product"` were then dealt into three classes of 2,000, in one run of one index, with no HTTP and no updates:
+
+| | µs | against the row above |
+| --- | --- | --- |
+| Without `distinct`, or any count of products | 4,998 | |
+| As they are | 7,979 | 1.60, where the aim was 1.5 |
+| With `"members": 5` | 10,507 | 1.32 |
+
+Most of what members cost is reading the near matches again, since few groups fill their share and so none ends the search. Leading with the groups' own lists is the next thing to try.

@@ -23,7 +23,7 @@ A run of 20,000 searches is short: the compiler has not finished, and the facets
 | Counts by product, in batches | `bazaar` | Derived facets | 94 | 59 | |
 | Values of `distinct`, in batches | `bazaar` | Reading them | 34 | 21 | |
 | The query's tokens by the headlines' fast path | `bazaar` | Setting up the matcher | 43 | 29 | |
-LAST_ROW
+| Ties broken only where they matter, ids' heads read once, and a smaller second round of `distinct` | `bazaar` | The whole page | 4,895 | 4,878 | 1.00 |
 
 ## The window
 

@@ -61,6 +61,8 @@ final class Shop {
           """
           {"sort": ["stock:asc", "price:desc", "best_match"], "distinct": "tags", "offset": 1, "limit": 2}""",
           """
+          {"q": "red ketle", "preset": "shopper", "window": 2, "distinct": "tags", "members": 2}""",
+          """
           {"q": "red größe", "sort": "relevance", "window": 3, "weights": {"rank": 9}, "scores": true, \
           "boosts": [{"filter": {"stock": 1}, "points": -5}], "pinned": ["k2"], "limit": 2, \
           "highlight": ["title", "description"], "explain": ["k1"]}""");

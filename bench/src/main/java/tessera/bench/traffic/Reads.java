@@ -72,7 +72,11 @@ final class Reads {
     Answer answer;
     if (!query.has("id")) {
       boolean reordered = typed || kind == 4;
-      answer = driver.search(node, reordered ? orders(random).vary(request) : request, checked);
+      if (reordered) {
+        // The nodes may be of 0.5.0, which has no members.
+        orders(random).vary(request).remove("members");
+      }
+      answer = driver.search(node, request, checked);
     } else if (kind == 5) {
       answer = driver.gets(node, withIds(request, query.path("id").stringValue(), random));
     } else {
