@@ -150,6 +150,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Making matching cheaper](matching-speed.md)
 - [The window, its scores, and the facets' rows](window-and-scores.md)
 - [Products with variants](variants.md)
+- [Text at search time](text-at-search-time.md)
 
 ## Serving, overload and warm-up
 

@@ -8,20 +8,38 @@ The profile was flat below those heads. Each piece of code runs once in a search
 ## How it was measured
 
 With [`InStep`](../experiments/in-step/InStep.java) on the stores of 4M listings, as in [the executor's entry](page-executor.md). The machine had a load of 20 to 100 on 32 cores, so **trust the ratios**. Each is one run.
-No run had over 20,000 searches before it was timed, so the memos below were colder than a replica's. No answer differed in any run.
+No run had over 24,000 searches before it was timed, so the memos below were colder than a replica's. No answer differed in any run.
 
-@TABLE@
+| change, by itself | `bazaar` | `shop` |
+| --- | --- | --- |
+| Each word's stems and synonyms are remembered, and a Bloom filter is before the rules' keys | 1.05 times | Not run apart |
+| The `Vocabulary` knows stems, and a split's first part is sifted before anything is stemmed | 1.03 | Not run apart |
+| Highlights and suggestions, by the profile of one run that had this and the next | 1.05: 382 µs to 213 | 1.02 for all four, and 1.12 for a page with highlights |
+| Phrases | 1.02: 86 µs to 19 | It has none |
+| Each word's guesses are kept | 1.02† | 0.98, within the noise |
+| Whole queries are remembered, with their synonyms. **Taken out again.** | 0.99† | 1.01 |
+| A run of words is given up once no rule's phrase starts so | 1.01†; 1.17 for a pasted title, and 2.6 for 500 words | It has no rules |
+| English stems are ruled out by two letters; plain words skip the tokenizer; `exists` unpacks one byte | Not timed | Not timed |
+
+† On 250,000 listings, where text is a larger share.
+
+So a `bazaar` page is about 1.2 times as fast, and allocates 480 KB in place of 650. A `shop` page is hardly faster, since it had little text to begin with.
+In the last run at 4M, of 3,435 µs, synonyms, guesses and typos still took 276, highlights, suggestions and phrases 232, and parsing and hits 359. **The design's aims were 70, 100 and 130, and all three are missed.**
+
+A hit's floor is some twelve lines of memory and a miss of the page tables, or about 0.5 µs. It takes 2 µs on `shop`, of which half is waiting for those lines. We left that nearly alone.
 
 ## Words are remembered, and queries are not
 
 `WordMemo` keeps what the rules made of a short text: a word's stems, its neighbours among the rules' words, whether its splits have synonyms, a synonym's parsed phrase, and the places of a stretch's words.
-A text is kept only when it comes a second time, so codes and typos push nothing out. The five tables have 86,000 slots between them, and some 15 MB when full, by arithmetic.
+A text is kept only when it comes a second time, so codes and typos push nothing out. The tables have about 100,000 slots between them, and some 25 MB when full, by arithmetic. A heap under 2 GB has fewer.
 These gains need repeated *words*, and no repeated query.
+
+A word's guesses depend on the listings, and are kept with the hashes of the spellings that ruled out the others. A search tests just those again, since one guess too many finds nothing.
 
 | option | verdict |
 | --- | --- |
 | Parse every synonym when the rules are read | No. A parsed phrase takes about a kilobyte, so a megabyte of rules would take 100 MB. |
-| Remember whole queries, with their synonyms | Not built. By the profile and `bazaar`'s repeats, 4,096 of them would save about 1% of a page, for 10 MB that the collector keeps copying. |
+| Remember whole queries, with their synonyms | Built, and taken out: the history has it as "Read a popular query, and find its synonyms, once". With 4,096 slots, the time of parsing fell by a quarter on `shop` and not at all on `bazaar`. |
 | Stems as full members of the `Vocabulary` | No. They would double it. Four bits in its Bloom filter rule out nearly all guessed stems, each of which was looked up in every segment. |
 
 ## Highlights
@@ -45,15 +63,100 @@ The cost is in the listings that lack it. `PhraseOutline` rules those out by com
 
 The oracle shares `PhraseMatcher` and the analysis. So `PhraseOutlineTest` and `StretchTracerTest` compare each short cut with the full rules, on random awkward texts. They also ran with 300,000 and 40,000 of those.
 
-@SURVEY@
+On 250,000 listings, 1,000 searches made from their titles had the same answers as before, at these speeds. That was before the guards.
+
+| | phrase | of unrelated words | with a hyphen | in the title | a title's `words` | a description's | excluded `words` | minus sign |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Times as fast | 2.0 | 3.5 | 2.5 | 4.0 | 1.8 | 2.1 | 1.6 | 0.83, and 1.4 at the median |
+
+## Every kind of read
+
+[`every_read.py`](../experiments/every_read.py) sends one read at a time to a standby, with inputs that nothing was tuned to. None was refused.
+Both nodes and the client shared four cores with other work, at a load of 50 and then 200, and the nodes were hardly warm. **So only the differences between rows mean much.**
+The smaller run came before the second outline, the guards and the change to `words`. 16M did not fit our disk.
+
+| ms: median; worst | 40,000 listings | 1M |
+| --- | --- | --- |
+| get | 0.4; 8 | 0.5; 10 |
+| get, absent | 0.4; 8 | 0.5; 9 |
+| 1,000 gets | 4.0; 16 | 8.1; 16 |
+| one word | 1.9; 16 | 3.5; 10 |
+| two words | 2.4; 14 | 4.3; 12 |
+| five words | 3.9; 12 | 6.6; 13 |
+| four unrelated words | 7.9; 19 | 7.9; 25 |
+| 12 unrelated words | 6.1; 20 | 14.7; 36 |
+| 30 unrelated words | 31.3; 54 | 28.7; 53 |
+| a pasted title | 11.8; 36 | 15.6; 117 |
+| a pasted description | 24.3; 58 | 98.1; 212 |
+| 500 words, literal | 37.7; 63 | 53.5; 233 |
+| an id as q | 0.9; 4 | 2.6; 11 |
+| typos | 2.6; 5 | 4.9; 29 |
+| German | 2.2; 12 | 6.8; 35 |
+| Japanese | 2.6; 9 | 8.1; 32 |
+| Russian | 2.3; 6 | 7.8; 29 |
+| a size | 2.7; 12 | 7.4; 22 |
+| one letter typed | 0.9; 4 | 3.2; 20 |
+| a start typed | 1.4; 7 | 7.8; 25 |
+| a word and a letter typed | 1.5; 13 | 3.6; 20 |
+| suggestions | 8.2; 22 | 14.8; 59 |
+| suggestions, 200 hits | 23.1; 156 | 28.4; 153 |
+| phrase | 4.9; 44 | 16.3; 570 |
+| phrase of unrelated words | 3.9; 313 | 61.4; 6451 |
+| phrase of common words | 450.8; 451 | 3572.4; 6720 |
+| phrase with a hyphen | 27.3; 131 | 8.7; 934 |
+| minus | 3.5; 57 | 3.5; 49 |
+| title's words | 3.9; 65 | 7.2; 82 |
+| title's phrase | 1.6; 216 | 6.1; 77 |
+| description's words | 32.4; 213 | 56.5; 196 |
+| words excluded | 3.6; 96 | 3.5; 157 |
+| description absent | 4.1; 42 | 33.0; 271 |
+| highlights | 3.0; 10 | 3.8; 10 |
+| highlights, descriptions | 4.0; 24 | 3.7; 29 |
+| highlights, 200 hits | 19.4; 40 | 12.9; 44 |
+| 200 whole hits | 3.5; 15 | 3.2; 9 |
+| 1,000 whole hits | 7.3; 31 | 7.8; 16 |
+| offset 2,000 | 0.9; 11 | 3.2; 31 |
+| offset 10,000, by price | 4.3; 20 | 38.4; 76 |
+| offset 2,000, distinct | 2.1; 13 | 14.7; 49 |
+| second page | 1.5; 9 | 1.8; 80 |
+| second page, distinct | 1.3; 12 | 2.6; 8 |
+| window of 1,000 | 2.9; 14 | 3.4; 13 |
+| by price | 0.8; 10 | 1.9; 7 |
+| by stock | 0.5; 16 | 1.8; 7 |
+| by time | 0.6; 4 | 1.6; 10 |
+| by three keys | 1.4; 3 | 3.8; 20 |
+| all by three keys | 1.5; 8 | 0.8; 13 |
+| distinct of three values | 1.3; 3 | 4.1; 18 |
+| count of distinct | 2.5; 17 | 10.6; 23 |
+| count of all | 0.7; 5 | 2.3; 13 |
+| facets of all | 6.5; 25 | 16.6; 170 |
+| facet of 1,000 values | 5.8; 16 | 2.9; 8 |
+| facet of 100 ranges | 5.8; 24 | 2.6; 9 |
+| 100 brands | 1.6; 9 | 3.3; 9 |
+| 5,000 sellers | 11.4; 16 | 9.7; 17 |
+| 5,000 ids | 10.0; 11 | 17.2; 31 |
+| 5,000 ids excluded | 10.6; 21 | 21.1; 57 |
+| 100 ranges | 1.7; 5 | 2.7; 8 |
+| $or of 100 | 3.8; 10 | 5.5; 14 |
+| also of 1,000 | 18.2; 39 | 23.6; 39 |
+| 100 pinned | 1.8; 3 | 2.7; 7 |
+| candidates | 2.8; 6 | 5.4; 14 |
+| explain 20 | 2.1; 3 | 1.5; 10 |
+| export of a seller | 1.9; 20 | 8.4; 244 |
+| export of two words | 2.8; 48 | 7.2; 133 |
+| export of a 100th | 8.5; 23 | 214.6; 236 |
+
+Phrases of common words are the one gap of another order. Next come a description's `words` and `exists`, which read stored text too, and then queries of 30 words and more.
+After these runs, `exists` came to unpack one byte of a text, and long queries to give up their runs of words early.
 
 ## What is left
 
 - A phrase of common words still reads every candidate, so it grows with the catalogue. Only lists of pairs, or a filter of each listing's pairs in the segment, would end that.
-- Guesses are made and sifted anew for each search and each synonym.
+- What remains is spread thin: no method has 10 µs of its own. The next step is a query that is resolved into arrays, in place of records in lists and sets.
 - Each full page works out the synonyms that its cursor might need for typos, though hardly any cursor does. Leaving them out would refuse a few more cursors after a change of the rules.
 
 ## Wrong guesses
 
-- I expected the memos to halve the time of synonyms and guesses. They took a third off, since a join of two words seldom recurs, and building each search's small lists costs as much as the rules did.
+- I expected the memos to halve the time of synonyms and guesses. They gained less, since a join of two words seldom recurs, and building each search's small lists costs as much as the rules did.
+- I expected 1 to 5% from remembering whole queries, and found none. The likely cause is that the popular ones are short and cheap, and that the rest then run colder code.
 - I expected phrases to be slow in the tokenizer. It was a seventh of their time, and folding was most of the rest.

@@ -15,6 +15,11 @@ public final class TextPresence {
         member.next() && member.tag <= field.ordinal(); ) {
       if (member.tag == field.ordinal()) {
         json.clear();
+        ValueCompression.appendStart(member.bytes, member.valueOffset, member.valueLength, 1, json);
+        if (json.length() == 1 && json.byteAt(0) == '"') {
+          return true;
+        }
+        json.clear();
         ValueCompression.appendJson(member.bytes, member.valueOffset, member.valueLength, json);
         return !StoredMember.isMisfit(json.bytes(), 0)
             && ByteSearch.indexOf(json.bytes(), 0, json.length(), '"') < json.length();

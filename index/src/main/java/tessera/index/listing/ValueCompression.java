@@ -59,12 +59,17 @@ final class ValueCompression {
 
   /** Appends the JSON of a value, packed or not. */
   static void appendJson(byte[] stored, int offset, int length, BytesRefBuilder json) {
+    appendStart(stored, offset, length, Integer.MAX_VALUE, json);
+  }
+
+  /** The same, up to so many bytes. */
+  static void appendStart(byte[] stored, int offset, int length, int most, BytesRefBuilder json) {
     if (stored[offset] == MARK) {
       ByteArrayDataInput in = new ByteArrayDataInput(stored, offset + 1, length - 1);
       int jsonLength = in.readVInt();
-      HuffmanCode.decode(stored, in.getPosition(), jsonLength, json);
+      HuffmanCode.decode(stored, in.getPosition(), Math.min(most, jsonLength), json);
     } else {
-      json.append(stored, offset, length);
+      json.append(stored, offset, Math.min(most, length));
     }
   }
 

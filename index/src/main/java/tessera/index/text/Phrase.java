@@ -23,6 +23,14 @@ record Phrase(String text, String breaks) {
     return spellings(words, unfinished, index -> isApart(words, index), false);
   }
 
+  /** What the text of a longer phrase of a query starts with, before its plural is folded. */
+  static String innerText(List<TypedWord> words, boolean asTyped) {
+    QueryWord first = words.getFirst().word();
+    return words.size() > 1
+        ? join(words, asTyped, asTyped, _ -> false, false).text
+        : asTyped ? first.typed() : first.word();
+  }
+
   String key() {
     return breaks.isEmpty() ? text : text + SEPARATOR + breaks;
   }

@@ -49,7 +49,7 @@ final class SynonymTable {
 
   private final int[][] rulesOfKeys;
 
-  /** Has the text of each key, and its first letters. Nearly every look-up ends here. */
+  /** Has the text of each key. Nearly every look-up ends here. */
   private final TextSieve keyTexts;
 
   /** The same phrases, by their other spellings. */
@@ -81,12 +81,10 @@ final class SynonymTable {
     phrases = new PackedStrings(draft.texts);
     keys = new PackedStrings(draft.rulesByKey.keySet());
     rulesOfKeys = draft.usefulRules(draft.rulesByKey, !analysis.isExtended());
-    keyTexts = new TextSieve(2 * keys.size());
+    keyTexts = new TextSieve(keys.stream().mapToInt(String::length).sum());
     for (String key : keys) {
       int separator = key.indexOf(Phrase.SEPARATOR);
-      String text = separator < 0 ? key : key.substring(0, separator);
-      keyTexts.add(text);
-      keyTexts.add(startOf(text));
+      keyTexts.add(separator < 0 ? key : key.substring(0, separator));
     }
     lattices = new LatticeIndex(draft.rulesByLattice.keySet());
     rulesOfLattices = draft.usefulRules(draft.rulesByLattice, false);
@@ -126,8 +124,7 @@ final class SynonymTable {
     /** The synonyms of all phrases that start so, each once. */
     Set<String> ofStart(Phrase start) {
       Set<String> synonyms = new LinkedHashSet<>();
-      if (start.text().length() < Synonyms.MIN_START_LETTERS
-          || keyTexts.mayHave(startOf(start.text()))) {
+      if (keyTexts.mayHaveStart(start.text(), start.text().length())) {
         addOfKeys(start, Character.MAX_VALUE, synonyms);
       }
       return synonyms;
@@ -214,8 +211,15 @@ final class SynonymTable {
         && text.words().stream().allMatch(QueryWord::spelt);
   }
 
-  private static String startOf(String text) {
-    return text.substring(0, Math.min(text.length(), Synonyms.MIN_START_LETTERS));
+  /** False if no phrase, nor the start of one, is these words and some more. */
+  boolean mayGoOn(List<TypedWord> words) {
+    if (!analysis.isExtended()) {
+      return true;
+    }
+    String singular = Phrase.innerText(words, false);
+    String typed = Phrase.innerText(words, true);
+    return keyTexts.mayHaveStart(singular, singular.length())
+        || keyTexts.mayHaveStart(typed, Plurals.settledLength(typed, 1));
   }
 
   /** Those of a rule's phrase, both with its stop words and without. */

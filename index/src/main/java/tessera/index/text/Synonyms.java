@@ -280,13 +280,17 @@ public final class Synonyms {
   }
 
   /** Gives each run of neighbours that may be a phrase, both with its stop words and without. */
-  private static void forEachRun(List<TypedWord> words, Consumer<List<TypedWord>> action) {
+  private void forEachRun(List<TypedWord> words, Consumer<List<TypedWord>> action) {
     List<TypedWord> counted = SynonymTable.counted(words);
     for (List<TypedWord> all :
         counted.size() == words.size() ? List.of(words) : List.of(counted, words)) {
       for (int from = 0; from < all.size(); from++) {
         for (int to = from + 1; to <= Math.min(all.size(), from + MAX_PHRASE_WORDS); to++) {
-          action.accept(all.subList(from, to));
+          List<TypedWord> run = all.subList(from, to);
+          action.accept(run);
+          if (to < all.size() && !table().mayGoOn(run)) {
+            break;
+          }
         }
       }
     }

@@ -56,10 +56,6 @@ public final class Tokens {
   public static List<String> of(String shown) {
     List<String> words = new ArrayList<>();
     String folded = Analysis.foldByNewestRules(shown);
-    if (!folded.isEmpty() && folded.length() < MAX_CHARS && Ascii.areLetters(folded)) {
-      words.add(folded);
-      return words;
-    }
     List<Token> all =
         ofFolded(folded.indexOf('#') < 0 ? folded : GAUGE.matcher(folded).replaceAll("$0,"));
     for (int at = 0; at < all.size(); at++) {

@@ -26,7 +26,9 @@ public record WrittenWord(int start, int end, String text, String folded) {
       String word = found.group();
       String small = word.toLowerCase(Locale.ROOT);
       if (small.length() <= WordSplitter.MAX_WORD_CHARS) {
-        words.add(new WrittenWord(found.start(), found.end(), small, fold(word, tokenizer)));
+        boolean isPlain = Folding.isAscii(word) && Ascii.areLetters(small);
+        String folded = isPlain ? small : fold(word, tokenizer);
+        words.add(new WrittenWord(found.start(), found.end(), small, folded));
       }
     }
     words.removeIf(word -> word.folded.isEmpty());
