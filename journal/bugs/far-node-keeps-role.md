@@ -24,4 +24,4 @@ It then names its own zones as the far ones, and hands back as any stand-in does
 
 **Left.** A far zone of three nodes or more looks just like home, and keeps the role in this race. So does home's stand-in after a restart of all nodes.
 
-**Test.** `ZonesTest.soDoesOneThatTookOverBeforeTheDistanceWasMeasuredUnlessItWasNamed`, with a weakening.
+**Test.** `ZonesTest.soDoesOneThatTookOverBeforeTheDistanceWasMeasured`, with a weakening.

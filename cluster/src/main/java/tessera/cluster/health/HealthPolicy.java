@@ -76,6 +76,8 @@ public final class HealthPolicy {
   /** What a step took on most of the peers, at the last poll. */
   private long peersNanos;
 
+ private boolean arePeersCrowded;
+
   /** {@link #tick} is to be called once in each {@code tick}. */
   public HealthPolicy(
       LocalNode self, Freshness freshness, ReadPoint readPoint, NodePoller poller, Duration tick) {
@@ -198,13 +200,23 @@ public final class HealthPolicy {
     return (double) nanos / (double) Math.max(SLOW_NANOS, SLOWER * peerNanos);
   }
 
+  /** Whether a node waits for cores itself. One with more work then waits far longer, by no fault. */
+  static boolean isCrowded(Pace pace) {
+    return SLOWER * pace.turnsNanos() >= SLOW_NANOS;
+  }
+
+  /** What is left of a step if late turns are excused. They also scatter its other parts. */
+  static long withoutTurns(long stepNanos, Pace pace) {
+    return Math.max(0, stepNanos - 3 * pace.turnsNanos());
+  }
+
   /** A node of 0.5.0 tells only a mean over 20 s, and only a group's members sync for it. */
   static Optional<Pace> paceOf(@Nullable NodeReport nodeReport) {
     if (nodeReport == null || nodeReport.health().pace() != null) {
       return Optional.ofNullable(nodeReport).map(known -> known.health().pace());
     }
-    long syncNanos = Duration.ofMillis(SLOWER * nodeReport.meanWaitMillis()).toNanos();
-    return Optional.of(new Pace(0, nodeReport.role() == Role.REPLICA ? null : syncNanos, 0));
+    long waitNanos = Duration.ofMillis(nodeReport.meanWaitMillis()).toNanos();
+    return Optional.of(new Pace(waitNanos, nodeReport.role() == Role.REPLICA ? null : waitNanos, 0));
   }
 
   public void tick(int levelsBelowPrimary) {
@@ -224,8 +236,8 @@ public final class HealthPolicy {
     if (rotation.leftBecause().isPresent() || self.isLeaving(self.member())) {
       condition = Condition.WITHDRAWN;
     } else {
-      condition =
-          freshness.isServing() && strain.isEasy() && serverHealth.isWarm()
+      boolean hasCores = (double) work.pace().turnsNanos() < Strain.EASY * (double) SLOW_NANOS;
+ condition = freshness.isServing() && strain.isEasy() && hasCores && serverHealth.isWarm()
               ? Condition.FIT
               : Condition.STRAINED;
     }
@@ -249,7 +261,8 @@ public final class HealthPolicy {
   /** A far node's link is slow, and it serves its own shoppers well. So that does not count. */
   private Strain ofPace() {
     Pace pace = work.pace();
-    double level = slowness(pace.machineNanos(), peersNanos);
+    long nanos = pace.machineNanos();
+ double level = slowness(arePeersCrowded ? withoutTurns(nanos, pace) : nanos, peersNanos);
     boolean isJudged = mayBeSlow() || rotation.leftBecause().isPresent();
     return new Strain(
         isJudged ? level : 0,
@@ -322,14 +335,11 @@ public final class HealthPolicy {
                   hearsNobody ? LONGEST_POLL : BETWEEN_POLLS.multipliedBy(3)));
     }
     if (doubtsServing && !hearsNobody) {
-      long[] steps =
-          others.stream()
-              .flatMap(other -> paceOf(other).stream())
-              .mapToLong(pace -> pace.machineNanosBeside(work.pace()))
-              .sorted()
-              .toArray();
+      List<Pace> paces = others.stream().flatMap(other -> paceOf(other).stream()).toList();
+      long[] steps = paces.stream().mapToLong(pace -> pace.machineNanosBeside(work.pace())).sorted().toArray();
+      arePeersCrowded = 3 * paces.stream().filter(HealthPolicy::isCrowded).count() > paces.size();
       peersNanos = steps[(2 * steps.length - 1) / 3];
-      boolean isStarved = !work.isBusy() && slowness(work.pace().turnsNanos(), peersNanos) >= 1;
+      boolean isStarved = !work.isBusy() && !arePeersCrowded && slowness(work.pace().turnsNanos(), peersNanos) >= 1;
       rotation.compare(worstStrain(), isStarved, others);
     }
   }

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
+
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -197,33 +197,33 @@ final class Succession {
 
   private boolean isSlow() {
     long doubtfulNanos = work.mayRestOnOneSync() ? work.pace().syncNanosOr(0) : 0;
-    boolean isGrave = ownNanos() - doubtfulNanos >= GRAVELY * HealthPolicy.SLOW_NANOS;
+    boolean isGrave = ownNanos(/* besideCrowded= */ false) - doubtfulNanos >= GRAVELY * HealthPolicy.SLOW_NANOS;
     return hasLasted(isGrave ? BRIEFLY : SUSTAINED, noSlowerNanos)
         && hasLasted(TRIAL, trialBeganNanos);
   }
 
   private boolean mayBeSlow() {
-    return ownNanos() >= HealthPolicy.SLOW_NANOS;
+    return ownNanos(/* besideCrowded= */ false) >= HealthPolicy.SLOW_NANOS;
   }
 
   /** What a step takes here, of which it would be rid on a sound machine. */
-  private long ownNanos() {
+  private long ownNanos(boolean besideCrowded) {
     Pace pace = work.pace();
-    return pace.machineNanos()
-        - (work.isBusy() ? pace.turnsNanos() : 0)
-        + (isNamed ? 0 : pace.linkNanos());
+    long nanos = pace.machineNanos() + (isNamed ? 0 : pace.linkNanos());
+    return work.isBusy() || besideCrowded ? HealthPolicy.withoutTurns(nanos, pace) : nanos;
   }
 
   private List<Member> quickerOf(List<Member> fit, Map<Member, NodeReport> nodeReports) {
-    ToLongFunction<Member> nanos =
-        standby ->
-            HealthPolicy.paceOf(nodeReports.get(standby))
-                .map(pace -> pace.machineNanosBeside(work.pace()) + pace.linkNanos())
-                .orElse(ownNanos());
+    
     return fit.stream()
         .filter(each -> self.isFar(self.member()) || !self.isFar(each))
-        .filter(each -> HealthPolicy.slowness(ownNanos(), nanos.applyAsLong(each)) >= 1)
+        .filter(each -> HealthPolicy.paceOf(nodeReports.get(each)).filter(this::isQuicker).isPresent())
         .toList();
+  }
+
+  private boolean isQuicker(Pace other) {
+    long otherNanos = other.machineNanosBeside(work.pace()) + other.linkNanos();
+    return HealthPolicy.slowness(ownNanos(HealthPolicy.isCrowded(other)), otherNanos) >= 1;
   }
 
   private boolean areEvidence(Map<Member, NodeReport> nodeReports) {

@@ -56,7 +56,7 @@ class SlowMachineTest extends PartitionScenario {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"CPU", "SYNCS"})
   void soDoesASlowBuilder(Slowness slowness) {
     settle(3, 2);
 
@@ -66,11 +66,16 @@ class SlowMachineTest extends PartitionScenario {
   }
 
   @Test
+  void soDoesABuilderWithASlowLink() {
+    soDoesASlowBuilder(Slowness.LINK);
+  }
+
+  @Test
   void aLeaderThatHardlyGetsACoreHandsOverSooner() {
     settle(3, 1);
 
     p.loop().starve(ofMillis(200));
-    cluster.runFor(ofSeconds(7));
+    cluster.runFor(ofSeconds(6));
 
     assertThat(cluster.primary()).as("the primary").isNotEqualTo(p);
   }
@@ -111,9 +116,14 @@ class SlowMachineTest extends PartitionScenario {
     assertThat(cluster.primary()).as("the primary").isNotEqualTo(slow);
   }
 
+  @Test
+  void whenAllDisksAreSlowNobodyMoves() {
+    norWhenAllAreSlowInAnotherWay(Slowness.SYNCS);
+  }
+
   @ParameterizedTest
-  @EnumSource
-  void whenAllAreSlowNobodyMoves(Slowness slowness) {
+  @EnumSource(names = {"CPU", "LINK"})
+  void norWhenAllAreSlowInAnotherWay(Slowness slowness) {
     settle(4, 1);
 
     cluster.machines().forEach(each -> slowness.strike(cluster, each));
@@ -143,6 +153,16 @@ class SlowMachineTest extends PartitionScenario {
     settle(3, 1);
 
     p.loop().overload(ofMillis(60));
+
+    assertNobodyHandsOver();
+  }
+
+  @Test
+  void soDoesOneThatHasTheMostWorkOnACrowdedHost() {
+    settle(3, 1);
+
+    cluster.standbys().forEach(each -> each.loop().starve(ofMillis(16)));
+    p.loop().starve(ofMillis(150));
 
     assertNobodyHandsOver();
   }
@@ -189,9 +209,17 @@ class SlowMachineTest extends PartitionScenario {
     assertThat(roster().epoch().value() - before.value()).as("handovers").isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"CPU", "SYNCS"})
-  void aSlowStandbyLeavesTheGroupAndTheRotationUntilItRecovers(Slowness slowness) {
+  @Test
+  void aStandbyWithASlowDiskLeavesTheGroupAndTheRotationUntilItRecovers() {
+    assertAStandbyWithdraws(Slowness.SYNCS);
+  }
+
+  @Test
+  void soDoesAStarvedOne() {
+    assertAStandbyWithdraws(Slowness.CPU);
+  }
+
+  private void assertAStandbyWithdraws(Slowness slowness) {
     settle(5, 1);
 
     slowness.strike(cluster, s1);

@@ -148,9 +148,17 @@ class ZonesTest extends Scenario {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesOneThatTookOverBeforeTheDistanceWasMeasuredUnlessItWasNamed(boolean named) {
+  @Test
+  void soDoesOneThatTookOverBeforeTheDistanceWasMeasured() {
+    takeOverAsTheDistanceAppears(/* named= */ false);
+  }
+
+  @Test
+  void oneThatWasNamedThenKeepsIt() {
+    takeOverAsTheDistanceAppears(/* named= */ true);
+  }
+
+  private void takeOverAsTheDistanceAppears(boolean named) {
     startInZones(5, 2);
     List<Machine> away =
         cluster.machines().stream()

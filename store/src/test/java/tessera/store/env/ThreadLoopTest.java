@@ -53,6 +53,25 @@ class ThreadLoopTest {
   }
 
   @Test
+  void aFlushShowsInTheCpuTimesOnlyWhileItRuns() throws Exception {
+    var release = new CountDownLatch(1);
+    loop.offload(
+        Lane.FLUSH,
+        () -> events.add("begun") && release.await(20, SECONDS),
+        _ -> events.add(loop.cpuTimes()),
+        events::add);
+    assertThat(next()).isEqualTo("begun");
+
+    loop.execute(() -> events.add(loop.cpuTimes()));
+    var during = (CpuTimes) next();
+    release.countDown();
+
+    assertThat(during.flushNanos()).isPresent();
+    assertThat(during.perCoreNanos()).isPositive();
+    assertThat(((CpuTimes) next()).flushNanos()).isEmpty();
+  }
+
+  @Test
   void aJobsExceptionIsHandedBackButAnErrorOrAFailedTaskIsFatal() throws Exception {
     loop.offload(Lane.COPY, () -> raise(new IOException("disk")), events::add, events::add);
     assertThat(next()).isInstanceOf(IOException.class);
