@@ -24,3 +24,6 @@ It cuts unasked only if the coordinators list the holder's disk as the last prim
 The objection of an old copy remains in one form: the copy was taken while that very batch was in flight, all its standbys are lost, and it fits no new one. Such a copy has lost all later writes anyway, and this is the loss of one taken a moment earlier.
 
 **Test.** Two scenarios of `RecoveryPastCommitLimitTest`, a weakening, and `known-issues/run recovery-keeps-batch-over-quota`.
+
+**A second fault,** which that script showed in two runs of three. The dropped batch stayed in the holder's log file, and counted as room that a standby must have too. So the new primary took only deletes that free room, and had no room for the merge that would free the file.
+After a takeover that was hidden by a handover, which needs two standbys. `DiskCapacity` now leaves dropped records out.

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +23,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.Tuning;
 import tessera.store.id.LogId;
-import tessera.store.write.WriteOutcome;
+
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A later primary may have committed what an old one holds past its limit. */
@@ -34,8 +33,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
 
   private LogId batch;
 
-  @BeforeEach
-  void startWithASmallMargin() {
+  private void startWithASmallMargin() {
     start(Layout.of(5).with(SMALL_MARGIN));
   }
 
@@ -57,6 +55,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aForcedRecoveryKeepsIt(boolean throughItsHolder) {
+    startWithASmallMargin();
     stopThePrimaryWithABatchPastItsLimit();
     Stream.of(s1, s2, s3).forEach(Machine::kill);
     boot(p, r);
@@ -68,6 +67,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
 
   @Test
   void itIsDroppedIfItFitsNoStandbyAndNoOtherNodeHasLed() {
+    startWithASmallMargin();
     stopThePrimaryWithABatchPastItsLimit(2000);
     Stream.of(s1, s2, s3).forEach(Machine::kill);
     r.disk().setQuota(200 << 10);
@@ -80,6 +80,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
 
   @Test
   void afterALaterPrimaryTheOperatorMustNameIt() {
+    startWithASmallMargin();
     var old = s1.backup();
     stopThePrimaryWithABatchPastItsLimit(2000);
     cluster.await("it is committed", () -> !roster().lists(p.name()) && roster().lists(s1.name()));
@@ -102,15 +103,15 @@ class RecoveryPastCommitLimitTest extends Scenario {
   }
 
   private void assertGoesOnWithoutTheBatch() {
-    byte[] delete = "{\"delete\":{\"id\":\"none\"}}".getBytes(UTF_8);
-    WriteOutcome outcome = cluster.await(p.call(node -> node.write(delete, null)));
-    assertThat(outcome).isInstanceOf(Saved.class);
+    cluster.runFor(A_WHILE);
+    assertThat(cluster.await(cluster.put(p, W))).isInstanceOf(Saved.class);
     assertThat(cluster.holds(p, "first")).isTrue();
     assertThat(cluster.holds(p, "k0")).isFalse();
   }
 
   @Test
   void aNewClusterKeepsIt() {
+    startWithASmallMargin();
     stopThePrimaryWithABatchPastItsLimit();
     cluster.await("it is committed", () -> !roster().lists(p.name()));
     cluster.runFor(ofSeconds(3));
@@ -126,6 +127,7 @@ class RecoveryPastCommitLimitTest extends Scenario {
 
   @Test
   void aTakeoverKeepsItIfTheStandbysHaveSetItsOtherCopiesAside() {
+    startWithASmallMargin();
     List<String> first = s1.disk().list().stream().filter(name -> name.startsWith("log-")).toList();
     while (Stream.of(s1, s2, s3).map(LastCopyScenario::checkpointsOf).anyMatch(List::isEmpty)
         || s1.disk().list().containsAll(first)) {

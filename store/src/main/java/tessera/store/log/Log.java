@@ -1,5 +1,6 @@
 package tessera.store.log;
 
+import java.util.function.ObjLongConsumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -267,6 +268,11 @@ public final class Log {
       needs.put(position, record.needs());
     }
     last = record.id();
+  }
+
+  /** Tells of each file what it holds of records that were dropped. */
+  public void forEachDropped(ObjLongConsumer<DataFile> action) {
+    files.forEach(file -> action.accept(file.file(), file.droppedBytes()));
   }
 
   /** Where a record lies, less its trailer. */

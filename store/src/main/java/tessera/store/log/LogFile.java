@@ -367,6 +367,15 @@ final class LogFile {
     seal();
   }
 
+  /** What it holds beyond its last record, as when the later ones were dropped. */
+  long droppedBytes() {
+    if (records.isEmpty()) {
+      return 0;
+    }
+    Extent last = records.getLast();
+    return Math.max(0, file.usedBytes() - last.offset() - last.lengthBytes() - LogRecord.TRAILER_BYTES);
+  }
+
   /** Takes no more records. */
   void seal() {
     capacityBytes = SEALED;

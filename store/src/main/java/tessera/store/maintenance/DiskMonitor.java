@@ -1,5 +1,6 @@
 package tessera.store.maintenance;
 
+import java.util.HashMap;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -30,8 +31,8 @@ final class DiskMonitor {
   private final ManifestLog manifestLog;
   private final QuotaProbe quotaProbe;
 
-  /** Those of the log, and those that it has left and that are still on the disk. */
-  private final Set<DataFile> logFiles = new HashSet<>();
+  /** Those of the log, and those that it has left and that are still on the disk, each with its bytes of dropped records. */
+  private final Map<DataFile, Long> logFiles = new HashMap<>();
 
   private boolean wasShortOnStandbys;
   private boolean warned;
@@ -57,7 +58,8 @@ final class DiskMonitor {
             .reduce(newest.mostBytesInALogFile(), Math::max),
         filesBytes,
         Math.max(0, filesBytes - lastingBytes));
-    space.setLogBytes(logBytes(newest));
+    noteLogFiles(newest);
+    space.setLogBytes(logFiles.keySet().stream().mapToLong(DataFile::usedBytes).sum(), logFiles.values().stream().mapToLong(Long::longValue).sum());
     space.refresh(ballastMayGrow);
     space.setCreatesFiles(context.directory().createsFiles());
     if (space.isShortOnStandbys() && !wasShortOnStandbys) {
@@ -85,13 +87,12 @@ final class DiskMonitor {
         .sum();
   }
 
-  private long logBytes(Manifest newest) {
-    logFiles.addAll(manifestLog.log().files());
+  private void noteLogFiles(Manifest newest) {
+ manifestLog.log().forEachDropped(logFiles::put);
     newest.parts().stream()
         .filter(part -> !part.hasOwnFile())
-        .forEach(part -> logFiles.add(part.extent().file()));
-    logFiles.removeIf(DataFile::isSwept);
-    return logFiles.stream().mapToLong(DataFile::usedBytes).sum();
+        .forEach(part -> logFiles.putIfAbsent(part.extent().file(), 0L));
+    logFiles.keySet().removeIf(DataFile::isSwept);
   }
 
   private void report(DiskSpace space) {
