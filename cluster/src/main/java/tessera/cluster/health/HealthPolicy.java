@@ -76,7 +76,7 @@ public final class HealthPolicy {
   /** What a step took on most of the peers, at the last poll. */
   private long peersNanos;
 
- private boolean arePeersCrowded;
+  private boolean arePeersCrowded;
 
   /** {@link #tick} is to be called once in each {@code tick}. */
   public HealthPolicy(
@@ -200,7 +200,9 @@ public final class HealthPolicy {
     return (double) nanos / (double) Math.max(SLOW_NANOS, SLOWER * peerNanos);
   }
 
-  /** Whether a node waits for cores itself. One with more work then waits far longer, by no fault. */
+  /**
+   * Whether a node waits for cores itself. One with more work then waits far longer, by no fault.
+   */
   static boolean isCrowded(Pace pace) {
     return SLOWER * pace.turnsNanos() >= SLOW_NANOS;
   }
@@ -216,7 +218,8 @@ public final class HealthPolicy {
       return Optional.ofNullable(nodeReport).map(known -> known.health().pace());
     }
     long waitNanos = Duration.ofMillis(nodeReport.meanWaitMillis()).toNanos();
-    return Optional.of(new Pace(waitNanos, nodeReport.role() == Role.REPLICA ? null : waitNanos, 0));
+    return Optional.of(
+        new Pace(waitNanos, nodeReport.role() == Role.REPLICA ? null : waitNanos, 0));
   }
 
   public void tick(int levelsBelowPrimary) {
@@ -237,7 +240,8 @@ public final class HealthPolicy {
       condition = Condition.WITHDRAWN;
     } else {
       boolean hasCores = (double) work.pace().turnsNanos() < Strain.EASY * (double) SLOW_NANOS;
- condition = freshness.isServing() && strain.isEasy() && hasCores && serverHealth.isWarm()
+      condition =
+          freshness.isServing() && strain.isEasy() && hasCores && serverHealth.isWarm()
               ? Condition.FIT
               : Condition.STRAINED;
     }
@@ -262,7 +266,7 @@ public final class HealthPolicy {
   private Strain ofPace() {
     Pace pace = work.pace();
     long nanos = pace.machineNanos();
- double level = slowness(arePeersCrowded ? withoutTurns(nanos, pace) : nanos, peersNanos);
+    double level = slowness(arePeersCrowded ? withoutTurns(nanos, pace) : nanos, peersNanos);
     boolean isJudged = mayBeSlow() || rotation.leftBecause().isPresent();
     return new Strain(
         isJudged ? level : 0,
@@ -336,10 +340,12 @@ public final class HealthPolicy {
     }
     if (doubtsServing && !hearsNobody) {
       List<Pace> paces = others.stream().flatMap(other -> paceOf(other).stream()).toList();
-      long[] steps = paces.stream().mapToLong(pace -> pace.machineNanosBeside(work.pace())).sorted().toArray();
+      long[] steps =
+          paces.stream().mapToLong(pace -> pace.machineNanosBeside(work.pace())).sorted().toArray();
       arePeersCrowded = 3 * paces.stream().filter(HealthPolicy::isCrowded).count() > paces.size();
       peersNanos = steps[(2 * steps.length - 1) / 3];
-      boolean isStarved = !work.isBusy() && !arePeersCrowded && slowness(work.pace().turnsNanos(), peersNanos) >= 1;
+      boolean isStarved =
+          !work.isBusy() && !arePeersCrowded && slowness(work.pace().turnsNanos(), peersNanos) >= 1;
       rotation.compare(worstStrain(), isStarved, others);
     }
   }

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -197,7 +196,8 @@ final class Succession {
 
   private boolean isSlow() {
     long doubtfulNanos = work.mayRestOnOneSync() ? work.pace().syncNanosOr(0) : 0;
-    boolean isGrave = ownNanos(/* besideCrowded= */ false) - doubtfulNanos >= GRAVELY * HealthPolicy.SLOW_NANOS;
+    boolean isGrave =
+        ownNanos(/* besideCrowded= */ false) - doubtfulNanos >= GRAVELY * HealthPolicy.SLOW_NANOS;
     return hasLasted(isGrave ? BRIEFLY : SUSTAINED, noSlowerNanos)
         && hasLasted(TRIAL, trialBeganNanos);
   }
@@ -214,10 +214,11 @@ final class Succession {
   }
 
   private List<Member> quickerOf(List<Member> fit, Map<Member, NodeReport> nodeReports) {
-    
+
     return fit.stream()
         .filter(each -> self.isFar(self.member()) || !self.isFar(each))
-        .filter(each -> HealthPolicy.paceOf(nodeReports.get(each)).filter(this::isQuicker).isPresent())
+        .filter(
+            each -> HealthPolicy.paceOf(nodeReports.get(each)).filter(this::isQuicker).isPresent())
         .toList();
   }
 

@@ -77,7 +77,8 @@ final class ChildDiskSpace {
     }
     long logBytes = Objects.requireNonNullElse(child.report().logBytes(), 0L);
     return OptionalLong.of(
-        new DiskCapacity(diskBytes, logBytes, /* droppedBytes= */ 0).forLikeOf(self.store().disk().capacity()));
+        new DiskCapacity(diskBytes, logBytes, /* droppedBytes= */ 0)
+            .forLikeOf(self.store().disk().capacity()));
   }
 
   boolean isShort(Member node) {

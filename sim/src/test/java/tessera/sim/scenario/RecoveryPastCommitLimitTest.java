@@ -23,7 +23,6 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.Tuning;
 import tessera.store.id.LogId;
-
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A later primary may have committed what an old one holds past its limit. */

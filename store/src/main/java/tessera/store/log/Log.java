@@ -1,6 +1,5 @@
 package tessera.store.log;
 
-import java.util.function.ObjLongConsumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.env.SlowSteps;

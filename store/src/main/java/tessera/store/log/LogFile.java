@@ -373,7 +373,8 @@ final class LogFile {
       return 0;
     }
     Extent last = records.getLast();
-    return Math.max(0, file.usedBytes() - last.offset() - last.lengthBytes() - LogRecord.TRAILER_BYTES);
+    return Math.max(
+        0, file.usedBytes() - last.offset() - last.lengthBytes() - LogRecord.TRAILER_BYTES);
   }
 
   /** Takes no more records. */

@@ -1,9 +1,9 @@
 package tessera.store.maintenance;
 
-import java.util.HashMap;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +31,10 @@ final class DiskMonitor {
   private final ManifestLog manifestLog;
   private final QuotaProbe quotaProbe;
 
-  /** Those of the log, and those that it has left and that are still on the disk, each with its bytes of dropped records. */
+  /**
+   * Those of the log, and those that it has left and that are still on the disk, each with its
+   * bytes of dropped records.
+   */
   private final Map<DataFile, Long> logFiles = new HashMap<>();
 
   private boolean wasShortOnStandbys;
@@ -59,7 +62,9 @@ final class DiskMonitor {
         filesBytes,
         Math.max(0, filesBytes - lastingBytes));
     noteLogFiles(newest);
-    space.setLogBytes(logFiles.keySet().stream().mapToLong(DataFile::usedBytes).sum(), logFiles.values().stream().mapToLong(Long::longValue).sum());
+    space.setLogBytes(
+        logFiles.keySet().stream().mapToLong(DataFile::usedBytes).sum(),
+        logFiles.values().stream().mapToLong(Long::longValue).sum());
     space.refresh(ballastMayGrow);
     space.setCreatesFiles(context.directory().createsFiles());
     if (space.isShortOnStandbys() && !wasShortOnStandbys) {
@@ -88,7 +93,7 @@ final class DiskMonitor {
   }
 
   private void noteLogFiles(Manifest newest) {
- manifestLog.log().forEachDropped(logFiles::put);
+    manifestLog.log().forEachDropped(logFiles::put);
     newest.parts().stream()
         .filter(part -> !part.hasOwnFile())
         .forEach(part -> logFiles.putIfAbsent(part.extent().file(), 0L));

@@ -10,6 +10,8 @@ package tessera.store.space;
 public record DiskCapacity(long totalBytes, long logBytes, long droppedBytes) {
   /** How much another store may take in all, if this one is to hold the same. */
   public long forLikeOf(DiskCapacity other) {
-    return totalBytes + other.droppedBytes - Math.max(0, logBytes - (other.logBytes - other.droppedBytes));
+    return totalBytes
+        + other.droppedBytes
+        - Math.max(0, logBytes - (other.logBytes - other.droppedBytes));
   }
 }

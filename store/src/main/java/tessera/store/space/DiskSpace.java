@@ -53,7 +53,7 @@ public final class DiskSpace {
 
   private long refusalsForStandbys;
   private long logBytes;
- private long droppedBytes;
+  private long droppedBytes;
   private DiskCapacity capacity = new DiskCapacity(0, 0, 0);
   private boolean createsFiles = true;
   private boolean spent;
@@ -78,7 +78,9 @@ public final class DiskSpace {
     freeBytes = Math.clamp(underQuotaBytes, 0, disk.freeBytes());
     capacity =
         new DiskCapacity(
-            filesBytes + ballast.sizeBytes() + ballast.lentBytes() + freeBytes, logBytes, droppedBytes);
+            filesBytes + ballast.sizeBytes() + ballast.lentBytes() + freeBytes,
+            logBytes,
+            droppedBytes);
     long onStandbyBytes = leftOf(standbyBytes.orElse(Long.MAX_VALUE));
     withheldBytes = freeBytes - Math.clamp(onStandbyBytes, 0, freeBytes);
     long missingBytes = ballast.leastBytes() + 2 * ballast.checkpointBytes() - ballast.sizeBytes();
@@ -185,8 +187,8 @@ public final class DiskSpace {
 
   /** See {@link DiskCapacity#logBytes}. It counts from the next {@link #refresh}. */
   public void setLogBytes(long sizeBytes, long ofDroppedBytes) {
- logBytes = sizeBytes;
- droppedBytes = ofDroppedBytes;
+    logBytes = sizeBytes;
+    droppedBytes = ofDroppedBytes;
   }
 
   /** See {@link #standbyBytes}. It counts from the next {@link #refresh}. */
