@@ -27,7 +27,7 @@ class ConfigTest extends ServerFixture {
             json(
                 """
         {"max_lag_ms":7000,"pin_lease_ms":15000,"max_pin_age_ms":300000,
-         "max_pinned_bytes":1073741824,"keep_deletes_ms":86400000,
+         "max_pinned_bytes":1073741824,"keep_deletes_ms":86400000,"keep_changes_bytes":536870912,
          "version_floor":0,"version_unit":"none"}
         """));
 

@@ -190,7 +190,7 @@ class VersionsTest {
     var commit = (Edit.Commit) rig.store.log().read(rig.store.log().last().position()).edit();
     assertThat(commit.segments())
         .extracting(part -> part.id().kind())
-        .containsExactly(PartId.Kind.VERSIONS);
+        .containsExactly(PartId.Kind.VERSIONS, PartId.Kind.IDS);
     assertThat(get()).isEqualTo("{'id':'a','title':'kettle','price':10.50,'stock':1}");
   }
 
