@@ -29,7 +29,8 @@ class ExportTest extends ServerFixture {
     List<JsonNode> lines = exportWhole("{\"q\":\"kettle\",\"fields\":[\"title\"]}");
 
     assertThat(lines.getFirst().toString())
-        .matches("\\{\"snapshot\":1,\"token\":\"" + FakeService.token(1).encode() + "[0-9a-f]{16}\"}");
+        .matches(
+            "\\{\"snapshot\":1,\"token\":\"" + FakeService.token(1).encode() + "[0-9a-f]{16}\"}");
     assertThat(lines.get(1))
         .isEqualTo(json("{\"listing\":{\"id\":\"k0\",\"title\":\"red kettle\"}}"));
     assertThat(listed(lines)).isEqualTo(ids(0, 3500));
