@@ -119,6 +119,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Ramps, candidates and another engine's hits](ranking-by-values.md)
 - [Defining the page for less work](cheaper-pages.md)
 - [One tokenizer, and what a guess may do](guesses.md)
+- [Vector search that is a function of the snapshot](vectors.md)
 
 ## Filters, sorts and facets
 

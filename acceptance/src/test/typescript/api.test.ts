@@ -164,6 +164,8 @@ test("the configuration is read and changed", async () => {
   await ok(api.DELETE("/v1/config/adding", { params: { header: newKey() } }));
   await ok(api.POST("/v1/config/reindex", { body: { fields } }));
   await ok(api.DELETE("/v1/config/reindex", { params: { header: newKey() } }));
+  const { error } = await api.POST("/v1/config/codebooks", { body: { field: "price" } });
+  assert.equal(error?.code, "invalid_request");
 });
 
 test("synonyms change at one snapshot", async () => {

@@ -132,7 +132,7 @@ final class QueryOptions {
   private static JsonNode value(String text, Field field) {
     try {
       return switch (field.type()) {
-        case ID, TEXT, KEYWORD, TIME, ATTRIBUTES, POINT -> StringNode.valueOf(text);
+        case ID, TEXT, KEYWORD, TIME, ATTRIBUTES, POINT, VECTOR -> StringNode.valueOf(text);
         case BOOLEAN ->
             Set.of("true", "false").contains(text)
                 ? BooleanNode.valueOf(text.equals("true"))

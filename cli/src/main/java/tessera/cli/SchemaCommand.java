@@ -63,11 +63,15 @@ final class SchemaCommand {
         names = "--type",
         required = true,
         paramLabel = "TYPE",
-        description = "text, keyword, decimal, integer, time, number, boolean or attributes.")
+        description =
+            "text, keyword, decimal, integer, time, number, boolean, point, attributes or vector.")
     String type;
 
     @Option(names = "--places", paramLabel = "N", description = "The decimal places of a decimal.")
     @Nullable Integer places;
+
+    @Option(names = "--dimensions", paramLabel = "N", description = "The length of a vector.")
+    @Nullable Integer dimensions;
 
     @Option(
         names = "--language",
@@ -113,6 +117,9 @@ final class SchemaCommand {
       ObjectNode definition = request.putObject("fields").putObject(name).put("type", type);
       if (places != null) {
         definition.put("places", places);
+      }
+      if (dimensions != null) {
+        definition.put("dimensions", dimensions);
       }
       if (language != null) {
         definition.put("language", language);

@@ -169,6 +169,13 @@ public final class Query {
             .toList());
   }
 
+  /**
+   * Adds a vector's cosine to the scores, and counts the nearest that pass the filters as matches.
+   */
+  public Query similar(Similar similar) {
+    return once("similar", similar.members());
+  }
+
   /** Sets what one part of the score, such as {@code rank}, is multiplied by. */
   public Query weight(String part, int weight) {
     return with("weights", entriesOf("weights").put(part, weight));

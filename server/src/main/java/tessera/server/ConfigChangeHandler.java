@@ -15,6 +15,7 @@ import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
 import tessera.server.read.ConfigHandler;
+import tessera.server.vector.CodebookKeeper;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Limits;
 import tessera.store.config.VersionFloor;
@@ -106,6 +107,16 @@ final class ConfigChangeHandler {
 
   void reindex(Exchange exchange) {
     submit(exchange, new ConfigChange.Reindex(Arguments.of(exchange).rest().toString()));
+  }
+
+  void train(Exchange exchange, CodebookKeeper codebooks) {
+    Arguments arguments = Arguments.of(exchange);
+    String field = arguments.takeText("field");
+    arguments.refuseRest();
+    if (field == null) {
+      throw INVALID_REQUEST.because("field: is required");
+    }
+    exchange.respondWhen(codebooks.trainNow(field), ConfigChangeHandler::answer);
   }
 
   void cancelFields(Exchange exchange) {

@@ -25,6 +25,7 @@ import tessera.server.read.ReadLimits;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.SearchMemory;
 import tessera.server.read.Warmup;
+import tessera.server.vector.CodebookKeeper;
 
 /** One node's HTTP interface. */
 public final class HttpServer implements AutoCloseable {
@@ -43,6 +44,7 @@ public final class HttpServer implements AutoCloseable {
   private final HeavyWorkLimiter share;
   private final SearchMemory memory;
   private final Warmup warmup;
+  private final CodebookKeeper codebooks;
   private final HttpListener listener;
 
   HttpServer(
@@ -60,6 +62,7 @@ public final class HttpServer implements AutoCloseable {
     this.exports = new ExportHandler(service, searches, reads, share, memory);
     this.service = service;
     this.warmup = new Warmup(service);
+    this.codebooks = new CodebookKeeper(service, this::newLoopbackClient);
     this.previous = new PreviousRelease(service, listenerSettings.toOtherNodes());
     this.routes =
         new Routes(
@@ -68,7 +71,9 @@ public final class HttpServer implements AutoCloseable {
             exports,
             previous,
             warmup,
-            new Metrics(io, listenerSettings.certificateExpiry(), searches.log()),
+            codebooks,
+            new Metrics(
+                io, listenerSettings.certificateExpiry(), searches.log(), codebooks::recalls),
             listenerSettings.accessPolicy());
     this.asks = new AskHandler(service, searches, exports, routes);
     this.listener =
@@ -86,12 +91,16 @@ public final class HttpServer implements AutoCloseable {
         new HttpServer(
             listenerSettings, service, io, HttpLimits.DEFAULT, ReadLimits.DEFAULT, share, memory);
     server.warm(Warmup.Limits.DEFAULT);
+    server.codebooks.start();
     return server;
   }
 
   void warm(Warmup.Limits limits) {
-    warmup.start(
-        limits, () -> OwnPartitionClient.open(service, asks, () -> new LoopbackClient(routes)));
+    warmup.start(limits, () -> OwnPartitionClient.open(service, asks, this::newLoopbackClient));
+  }
+
+  private LoopbackClient newLoopbackClient() throws IOException {
+    return new LoopbackClient(routes);
   }
 
   /** How much requests hold now, of each thing that is bounded. An idle server holds none. */
@@ -140,6 +149,7 @@ public final class HttpServer implements AutoCloseable {
     // In this order: reads stop on finding their clients gone, and need the loops to end on.
     listener.disconnect();
     warmup.close();
+    codebooks.close();
     asks.close();
     previous.close();
     searches.close();

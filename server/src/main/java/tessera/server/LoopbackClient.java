@@ -2,8 +2,10 @@ package tessera.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +16,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import tessera.cluster.net.Encryption;
 import tessera.cluster.secrets.Access;
 import tessera.cluster.secrets.ApiKey;
@@ -24,13 +27,16 @@ import tessera.server.http.Guard;
 import tessera.server.http.HttpLimits;
 import tessera.server.http.HttpListener;
 import tessera.server.read.SelfClient;
+import tessera.server.vector.VectorReads;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * Reaches the node's routes through a listener of its own, on the loopback address. That admits
  * only a key which never leaves this object, so it opens nothing to the machine's other users.
  */
-final class LoopbackClient implements SelfClient {
+final class LoopbackClient implements SelfClient, VectorReads.Client {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final HttpLimits LIMITS =
       new HttpLimits(16, 16 << 20, PATIENCE, PATIENCE, PATIENCE);
@@ -73,11 +79,25 @@ final class LoopbackClient implements SelfClient {
 
   @Override
   public Optional<JsonNode> search(JsonNode search) throws IOException {
-    HttpURLConnection request = request("/v1/search");
-    request.setDoOutput(true);
-    request.setRequestProperty("Content-Type", "application/json");
-    request.getOutputStream().write(Json.MAPPER.writeValueAsBytes(search));
-    return answerTo(request).map(Json::read);
+    return answerTo(post("/v1/search", search)).map(Json::read);
+  }
+
+  @Override
+  public void export(JsonNode export, Consumer<JsonNode> lines) throws IOException {
+    JsonNode last = MissingNode.getInstance();
+    try (var in =
+        new BufferedReader(
+            new InputStreamReader(post("/v1/export", export).getInputStream(), UTF_8))) {
+      for (String line = in.readLine(); line != null; line = in.readLine()) {
+        last = Json.MAPPER.readTree(line);
+        lines.accept(last);
+      }
+    } catch (JacksonException cut) {
+      throw new IOException("an export was cut off", cut);
+    }
+    if (!last.has("done")) {
+      throw new IOException("an export ended early");
+    }
   }
 
   @Override
@@ -88,6 +108,14 @@ final class LoopbackClient implements SelfClient {
   @Override
   public void close() {
     listener.close();
+  }
+
+  private HttpURLConnection post(String path, JsonNode body) throws IOException {
+    HttpURLConnection request = request(path);
+    request.setDoOutput(true);
+    request.setRequestProperty("Content-Type", "application/json");
+    request.getOutputStream().write(Json.MAPPER.writeValueAsBytes(body));
+    return request;
   }
 
   /** The JDK's newer client has far more code, which the compilers would be busy with. */

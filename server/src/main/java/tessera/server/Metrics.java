@@ -65,9 +65,14 @@ final class Metrics {
   private final Supplier<Optional<Instant>> certificateExpiry;
 
   private final SearchLog searches;
+  private final Supplier<Map<String, Double>> recalls;
 
   Metrics(
-      Supplier<IoTotals> io, Supplier<Optional<Instant>> certificateExpiry, SearchLog searches) {
+      Supplier<IoTotals> io,
+      Supplier<Optional<Instant>> certificateExpiry,
+      SearchLog searches,
+      Supplier<Map<String, Double>> recalls) {
+    this.recalls = recalls;
     this.searches = searches;
     this.certificateExpiry = certificateExpiry;
     this.io = io;
@@ -141,6 +146,11 @@ final class Metrics {
             "unloaded_segments",
             "Segments that are not held whole in memory",
             storage.segments().stream().filter(segment -> !segment.loaded()).count()),
+        gauges(
+            "vector_recall",
+            "The share of the ten nearest that a search finds",
+            "field",
+            recalls.get()),
         counter("second_asks", "Asks sent again because a partition's node was slow", secondAsks),
         counter("unmatched_searches", "Searches that matched no listing", searches.unmatched()),
         counter("shared_searches", "Searches given an identical one's answer", searches.shared()),
@@ -200,7 +210,7 @@ final class Metrics {
   }
 
   private static MetricSnapshot gauges(
-      String name, String help, String label, Map<String, Long> values) {
+      String name, String help, String label, Map<String, ? extends Number> values) {
     var gauge = GaugeSnapshot.builder().name("tessera_" + name).help(help);
     values.forEach(
         (value, number) ->

@@ -28,6 +28,7 @@ import tessera.server.read.ExportHandler;
 import tessera.server.read.PreviousRelease;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.Warmup;
+import tessera.server.vector.CodebookKeeper;
 
 /** The table of the API's paths and methods, and of the role that each needs. */
 final class Routes implements Application {
@@ -53,6 +54,7 @@ final class Routes implements Application {
       ExportHandler exports,
       PreviousRelease previous,
       Warmup warmup,
+      CodebookKeeper codebooks,
       Metrics metrics,
       AccessPolicy accessPolicy) {
     this.metrics = metrics;
@@ -141,6 +143,12 @@ final class Routes implements Application {
     add(ADMIN, "PATCH", "/v1/config/schema", "add_fields", changes::addFields);
     add(ADMIN, "DELETE", "/v1/config/adding", "cancel_fields", changes::cancelFields);
     add(ADMIN, "POST", "/v1/config/reindex", "reindex", changes::reindex);
+    add(
+        ADMIN,
+        "POST",
+        "/v1/config/codebooks",
+        "train",
+        exchange -> changes.train(exchange, codebooks));
     add(ADMIN, "DELETE", "/v1/config/reindex", "cancel_reindex", changes::cancelFields);
   }
 

@@ -64,6 +64,7 @@ paths:
         - {name: boosts, in: query, description: As JSON., schema: {type: string}}
         - {name: candidates, in: query, description: As JSON., schema: {type: string}}
         - {name: also, in: query, description: As JSON., schema: {type: string}}
+        - {name: similar, in: query, description: As JSON., schema: {type: string}}
         - {name: scores, in: query, schema: {type: boolean}}
         - {name: pinned, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: highlight, in: query, explode: false, schema: {type: array, items: {type: string}}}
@@ -485,6 +486,20 @@ paths:
       summary: Give up the re-index, and any fields that are being added
       parameters:
         - $ref: "#/components/parameters/requiredKey"
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/config/codebooks:
+    post:
+      operationId: trainCodebook
+      tags: [configuration]
+      summary: Train a vector field's codebook now, and begin the re-index that puts it in force
+      description: The cluster does this by itself as a field grows. The answer may take a minute.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [field], properties: {field: {type: string}}}
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1156,6 +1171,18 @@ components:
                 properties:
                   id: {type: [string, integer]}
                   points: {type: integer, minimum: -1000, maximum: 1000}
+            similar:
+              type: object
+              description: Compares a vector field with a `vector`, or with that of the listing with an `id`. The sort is then `relevance` by default.
+              required: [field]
+              properties:
+                field: {type: string}
+                vector: {type: [array, string], items: {type: number}, description: "Numbers, or base64 of little-endian floats or of signed bytes."}
+                id: {type: [string, integer], description: "It must be in the scope, and is left out."}
+                points: {type: integer, minimum: -1000, maximum: 1000, description: "What a cosine of 1 adds to a score. Default: 1,000."}
+                limit: {type: integer, minimum: 0, maximum: 1000, description: "So many of the nearest that pass the filters match too. Default: 100."}
+                least: {type: number, minimum: -1, maximum: 1, description: The lowest cosine of those.}
+                effort: {oneOf: [{type: integer, minimum: 1, maximum: 1000000}, {const: all}], description: How many entries are scanned to find them.}
             scores: {type: boolean, description: "With `relevance`, give each hit's score and its parts."}
             pinned:
               $ref: "#/components/schemas/Ids"
@@ -1224,6 +1251,7 @@ components:
         adjacent: {type: number}
         title_share: {type: number}
         rank: {type: number}
+        similar: {type: number, description: "With `similar`, the cosine. It counts times that member's `points`."}
         boosts: {type: number}
     Highlight:
       type: object
@@ -1298,7 +1326,8 @@ components:
           type: object
           description: >-
             The matches that each facet was counted over. If they are not exact, they were only the
-            first in rank order, so its counts may be too low and values may be missing.
+            first in rank order, so its counts may be too low and values may be missing. They are never exact
+            if `similar` has a `limit`.
           additionalProperties: {$ref: "#/components/schemas/Total"}
         next: {type: string, description: The next page's `after`. Present just when this is full.}
         profile:
@@ -1460,10 +1489,11 @@ components:
       type: object
       required: [type]
       properties:
-        type: {type: string, enum: [id, text, keyword, decimal, integer, time, number, boolean, attributes, point]}
+        type: {type: string, enum: [id, text, keyword, decimal, integer, time, number, boolean, attributes, point, vector]}
         searched: {type: boolean}
         headline: {type: boolean}
         places: {type: integer, minimum: 0, maximum: 18}
+        dimensions: {type: integer, minimum: 2, maximum: 4096}
         language: {type: string, enum: [cs, da, de, en, es, fi, fr, it, nl, "no", pt, ru, sv, tr]}
     Schema:
       type: object

@@ -110,6 +110,8 @@ final class RowConverter {
       try {
         if (field.type() == FieldType.ATTRIBUTES && value instanceof ObjectNode attributes) {
           numbersToText(attributes);
+        } else if (field.type() == FieldType.VECTOR && value.isArray()) {
+          row.set(field.name(), ParsedVector.parse(value));
         } else if (value.isString()
             || value.isPojo()
             || (value.isArray() && field.type() == FieldType.POINT)) {
@@ -216,6 +218,7 @@ final class RowConverter {
       case TIME -> StringNode.valueOf(time(text, field));
       case BOOLEAN -> BooleanNode.valueOf(flag(text));
       case ATTRIBUTES -> value;
+      case VECTOR -> ParsedVector.parse(value);
       case POINT -> ParsedPoint.parse(value).meaning(of(field), field.name());
     };
   }

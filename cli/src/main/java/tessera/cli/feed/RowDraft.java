@@ -111,6 +111,7 @@ record RowDraft(
 
   private static boolean takesBlankForNone(Field field, FieldMapping names) {
     return field.type().isNumeric()
+        || field.type() == FieldType.VECTOR
         || field.type() == FieldType.ATTRIBUTES
         || names.separators().containsKey(field.name());
   }

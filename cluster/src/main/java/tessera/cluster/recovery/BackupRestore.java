@@ -22,7 +22,6 @@ import tessera.store.checkpoint.GroupImages;
 import tessera.store.checkpoint.Image;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
-import tessera.store.config.SynonymRules;
 import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
@@ -150,10 +149,9 @@ public final class BackupRestore {
     store.identity().promise(epoch);
     store.openRestored(config, parent);
     store.log().syncNow();
-    // The log has the synonyms, which may be too many for a coordinator's record.
     return new ClusterRecord(
         plan.clusterId,
-        config.withSynonyms(SynonymRules.NONE),
+        config.abridged(),
         Roster.restored(epoch, nodeName, store.identity().diskId()),
         parent.isEmpty()
             ? null

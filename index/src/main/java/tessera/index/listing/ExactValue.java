@@ -45,7 +45,7 @@ public record ExactValue(String name, JsonNode json) implements Comparable<Exact
             ? Optional.of(LongNode.valueOf(least.getAsLong()))
             : Optional.empty();
       }
-      case TEXT, DECIMAL, NUMBER, TIME, POINT -> Optional.empty();
+      case TEXT, DECIMAL, NUMBER, TIME, POINT, VECTOR -> Optional.empty();
     };
   }
 
@@ -63,7 +63,7 @@ public record ExactValue(String name, JsonNode json) implements Comparable<Exact
       case BOOLEAN ->
           listing.number(field).stream()
               .mapToObj(it -> new ExactValue(name, BooleanNode.valueOf(it != 0)));
-      case TEXT, DECIMAL, NUMBER, TIME, POINT -> Stream.empty();
+      case TEXT, DECIMAL, NUMBER, TIME, POINT, VECTOR -> Stream.empty();
     };
   }
 

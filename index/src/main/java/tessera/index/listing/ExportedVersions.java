@@ -27,7 +27,8 @@ final class ExportedVersions {
             origins.add(originAsJson(name, stamp));
           }
         });
-    values.forEach((name, value) -> held.add("\"" + name + "\":" + value.utf8ToString()));
+    values.forEach(
+        (name, value) -> held.add("\"" + name + "\":" + StoredMember.jsonOf(value).utf8ToString()));
     Stream.of(
             deleted ? "\"deleted\":true" : "",
             deleted && isEarly ? "\"early\":true" : "",

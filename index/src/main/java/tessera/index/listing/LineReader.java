@@ -232,8 +232,12 @@ final class LineReader implements AutoCloseable {
         byte[] quoted = StoredMember.quote(Objects.requireNonNull(id));
         members.addFirst(
             new StoredMember(StoredMember.ID, StoredMember.NONE, new BytesRef(quoted)));
-        yield new Operation.Put(
-            line, version, orEqual, origin, new Listing(StoredMember.encode(members), schema, key));
+        Listing listing = new Listing(StoredMember.encode(members), schema, key);
+        // A vector may come back longer than it was sent.
+        if (!schema.vectorFields().isEmpty() && listing.isTooLarge()) {
+          throw listingTooLarge();
+        }
+        yield new Operation.Put(line, version, orEqual, origin, listing);
       }
       case "patch", "patch_where" ->
           new Operation.Patch(line, version, orEqual, origin, key, StoredMember.encode(members));
@@ -398,6 +402,10 @@ final class LineReader implements AutoCloseable {
     if (known.isEmpty() || mayMisfit) {
       requireWholeCharacters(name, name);
       values.checkUnindexed(name);
+    } else if (first != JsonToken.VALUE_NULL && known.get().type() == FieldType.VECTOR) {
+      Field field = known.get();
+      members.add(new StoredMember(field.ordinal(), StoredMember.NONE, values.vector(field)));
+      return;
     } else if (first != JsonToken.VALUE_NULL) {
       values.check(known.get());
       if (first == JsonToken.VALUE_NUMBER_FLOAT) {

@@ -17,6 +17,7 @@ import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.vector.StoredVector;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
@@ -107,19 +108,36 @@ public final class Listing {
     return OptionalLong.of(sortable(field, json));
   }
 
+  /** Null if it has none in that vector field. */
+  public @Nullable StoredVector vector(Field field) {
+    BytesRef value = find(stored, field.ordinal());
+    return value == null ? null : new StoredVector(value);
+  }
+
+  /** A packed listing less its vectors, which a segment keeps in columns. */
+  public static BytesRef withoutVectors(byte[] packed) {
+    BytesRefBuilder rest = new BytesRefBuilder();
+    for (MemberCursor member = new MemberCursor(packed, 0, packed.length); member.next(); ) {
+      if (!member.isVector()) {
+        member.appendTo(rest);
+      }
+    }
+    return rest.get();
+  }
+
   /** Whether it stores a value for the field that does not fit it, and so is not indexed. */
   boolean hasMisfit(Field field) {
     return new MisfitFinder(field).isIn(new BytesRef(stored));
   }
 
-  /** Decodes, in one pass, every field of the schema that it has but the id. */
+  /** Decodes, in one pass, every field of the schema that it has but the id and vectors. */
   public void visit(Visitor visitor) {
     MemberCursor members = new MemberCursor(stored, 0, stored.length);
     members.next(); // The id.
     while (members.next() && members.tag != StoredMember.NAMED) {
       Field field = schema.fields().get(members.tag);
       BytesRef json = members.value();
-      if (StoredMember.isMisfit(stored, json.offset)) {
+      if (StoredMember.isMisfit(stored, json.offset) || members.isVector()) {
         continue;
       }
       if (field.type().isNumeric()) {
@@ -201,7 +219,7 @@ public final class Listing {
     return Arrays.copyOf(merged.bytes(), merged.length());
   }
 
-  private boolean isTooLarge() {
+  boolean isTooLarge() {
     // JSON adds only names and punctuation, so it cannot be four times a stored form of this size.
     return stored.length > OperationReader.MAX_LISTING_BYTES / 4
         && json().length() > OperationReader.MAX_LISTING_BYTES;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.vector.StoredVector;
 
 /** A cursor over the stored form that {@link StoredMember} describes. It copies nothing. */
 final class MemberCursor {
@@ -89,7 +90,16 @@ final class MemberCursor {
 
   boolean hasSameValueAs(MemberCursor other) {
     return Arrays.equals(
-        bytes, valueOffset, position, other.bytes, other.valueOffset, other.position);
+            bytes, valueOffset, position, other.bytes, other.valueOffset, other.position)
+        || (isVector() && other.isVector() && vector().hasSameCodeAs(other.vector()));
+  }
+
+  boolean isVector() {
+    return StoredVector.isAt(bytes, valueOffset, valueLength);
+  }
+
+  StoredVector vector() {
+    return new StoredVector(value());
   }
 
   /** Appends the member as it is encoded. */

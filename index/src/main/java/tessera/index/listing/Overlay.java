@@ -1,9 +1,11 @@
 package tessera.index.listing;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BitUtil;
@@ -12,6 +14,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.vector.StoredVector;
 
 /**
  * Changes to a listing that leave its terms and its rank alone, and so can be laid over it where it
@@ -61,6 +64,22 @@ public record Overlay(byte[] bytes) {
   public static Overlay setting(Field field, String json, Schema schema) {
     StoredMember member = new StoredMember(field.ordinal(), StoredMember.NONE, new BytesRef(json));
     return Objects.requireNonNull(of(new BytesRef(StoredMember.encode(List.of(member))), schema));
+  }
+
+  /** What gives a stored listing its vectors back. It is for reading only, and is never logged. */
+  public static Overlay restoring(
+      List<Field> fields, Function<Field, @Nullable StoredVector> vectors) {
+    List<StoredMember> members = new ArrayList<>(fields.size());
+    for (Field field : fields) {
+      StoredVector vector = vectors.apply(field);
+      if (vector != null) {
+        members.add(new StoredMember(field.ordinal(), StoredMember.NONE, vector.value()));
+      }
+    }
+    BytesRefBuilder out = start(0);
+    endNumbers(out);
+    out.append(new BytesRef(StoredMember.encode(members)));
+    return finish(out);
   }
 
   static boolean canChange(Field field, Schema schema) {

@@ -1,5 +1,6 @@
 package tessera.index.listing;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,17 @@ public final class Projection {
     return new Projection(schema, null, null, StoredMember.NAMED);
   }
 
+  /** What a hit has unless its search names fields. */
+  public static Projection allButVectors(Schema schema) {
+    if (schema.vectorFields().isEmpty()) {
+      return all(schema);
+    }
+    boolean[] chosen = new boolean[schema.fields().size()];
+    Arrays.fill(chosen, true);
+    schema.vectorFields().forEach(field -> chosen[field.ordinal()] = false);
+    return new Projection(schema, chosen, null, StoredMember.NAMED);
+  }
+
   /** The named fields, in the schema or not, and {@code id}. */
   public static Projection of(List<String> names, Schema schema) {
     boolean[] chosen = new boolean[schema.fields().size()];
@@ -59,6 +71,17 @@ public final class Projection {
       lastTag = Math.max(lastTag, field.isPresent() ? field.get().ordinal() : StoredMember.NAMED);
     }
     return new Projection(schema, chosen, others, lastTag);
+  }
+
+  /** Whether it writes a vector, which is no part of what a segment stores for a listing. */
+  public boolean hasVector() {
+    List<Field> vectors = schema.vectorFields();
+    for (int i = 0; i < vectors.size(); i++) {
+      if (chosen == null || chosen[vectors.get(i).ordinal()]) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Appends one JSON object, on one line. The listing may be packed. */

@@ -10,7 +10,9 @@ import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.vector.StoredVector;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -24,9 +26,10 @@ import tools.jackson.core.io.JsonStringEncoder;
  * value   = vint bytes     JSON as it was sent, on one line; in a patch, empty to remove the field
  * </pre>
  *
- * A value that starts with a space was stored before its field got its type, and does not fit it.
- * The segment that holds a listing {@linkplain ValueCompression packs} its long values, and
- * supplies the version, the checksum and the schema.
+ * A value that starts with a space was stored before its field got its type, and does not fit it. A
+ * vector that fits is a {@link StoredVector} in place of JSON. The segment that holds a listing
+ * {@linkplain ValueCompression packs} its long values, and supplies the version, the checksum and
+ * the schema.
  */
 record StoredMember(int tag, BytesRef name, BytesRef value) implements Comparable<StoredMember> {
   static final int ID = 0;
@@ -50,12 +53,31 @@ record StoredMember(int tag, BytesRef name, BytesRef value) implements Comparabl
     if (field.isEmpty()) {
       return this;
     }
-    int mark = isMisfit(value.bytes, value.offset) ? 1 : 0;
-    BytesRef json = new BytesRef(value.bytes, value.offset + mark, value.length - mark);
-    return new StoredMember(
-        field.get().ordinal(),
-        NONE,
-        ValueChecker.fits(json, field.get()) ? json : markedAsMisfit(json));
+    return new StoredMember(field.get().ordinal(), NONE, valueFor(field.get()));
+  }
+
+  private BytesRef valueFor(Field field) {
+    if (StoredVector.is(value) && new StoredVector(value).dimensions() == field.dimensions()) {
+      return value;
+    }
+    BytesRef text = jsonOf(value);
+    int mark = isMisfit(text.bytes, text.offset) ? 1 : 0;
+    BytesRef json = new BytesRef(text.bytes, text.offset + mark, text.length - mark);
+    if (field.type() == FieldType.VECTOR) {
+      BytesRef vector = ValueChecker.vectorOf(json, field);
+      return vector != null ? vector : markedAsMisfit(json);
+    }
+    return ValueChecker.fits(json, field) ? json : markedAsMisfit(json);
+  }
+
+  /** That of a value that is not packed. */
+  static BytesRef jsonOf(BytesRef value) {
+    if (!StoredVector.is(value)) {
+      return value;
+    }
+    BytesRefBuilder json = new BytesRefBuilder();
+    new StoredVector(value).appendJson(json);
+    return json.get();
   }
 
   StoredMember with(BytesRef otherValue) {

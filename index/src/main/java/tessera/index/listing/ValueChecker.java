@@ -8,12 +8,15 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.vector.StoredVector;
+import tessera.index.vector.Vectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -79,6 +82,8 @@ final class ValueChecker {
   void check(Field field) {
     if (field.type() == FieldType.POINT) {
       checkPoint(field);
+    } else if (field.type() == FieldType.VECTOR) {
+      var _ = vector(field);
     } else if (field.type().isNumeric()) {
       field.requireKind(parser.currentToken());
       field.sortable(parser.getString());
@@ -86,6 +91,25 @@ final class ValueChecker {
       checkAttributes(field);
     } else {
       checkStrings(field, 0);
+    }
+  }
+
+  /** What is stored for this JSON in a vector field; null if it does not fit. */
+  static @Nullable BytesRef vectorOf(BytesRef value, Field field) {
+    try (JsonText json = new JsonText(value)) {
+      json.parser().nextToken();
+      return new ValueChecker(json).vector(field);
+    } catch (Refusal | JacksonException misfit) {
+      return null;
+    }
+  }
+
+  /** Checks the value of a vector field, and returns what is stored for it. */
+  BytesRef vector(Field field) {
+    try {
+      return StoredVector.of(Vectors.read(parser, field.dimensions())).value();
+    } catch (Refusal refusal) {
+      throw refusal.at(field(field.name()));
     }
   }
 

@@ -7,6 +7,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.vector.StoredVector;
 
 /**
  * Compresses a stored listing's long values, each by itself. What a page of hits usually shows (the
@@ -68,6 +69,8 @@ final class ValueCompression {
       ByteArrayDataInput in = new ByteArrayDataInput(stored, offset + 1, length - 1);
       int jsonLength = in.readVInt();
       HuffmanCode.decode(stored, in.getPosition(), Math.min(most, jsonLength), json);
+    } else if (StoredVector.isAt(stored, offset, length)) {
+      new StoredVector(new BytesRef(stored, offset, length)).appendJson(json);
     } else {
       json.append(stored, offset, Math.min(most, length));
     }
@@ -76,7 +79,8 @@ final class ValueCompression {
   private static boolean suits(MemberCursor member, Schema schema) {
     if (member.tag == StoredMember.ID
         || member.valueLength < MIN_VALUE_BYTES
-        || member.bytes[member.valueOffset] == MARK) {
+        || member.bytes[member.valueOffset] == MARK
+        || member.isVector()) {
       return false;
     }
     if (member.tag == StoredMember.NAMED) {

@@ -20,6 +20,7 @@ import tools.jackson.databind.JsonNode;
  * @param searched whether {@code q} looks for words in it
  * @param headline whether its words count towards the first tier of {@code best_match}
  * @param places the decimal places of a {@link FieldType#DECIMAL}, else 0
+ * @param dimensions those of a {@link FieldType#VECTOR}, else 0
  * @param language that of a {@link FieldType#TEXT} field whose words are stemmed
  */
 public record Field(
@@ -29,6 +30,7 @@ public record Field(
     boolean searched,
     boolean headline,
     int places,
+    int dimensions,
     @Nullable Language language) {
   private static final int LONG_DIGITS = 19;
   private static final BigDecimal BEYOND_LONG = BigDecimal.TEN.pow(LONG_DIGITS);
@@ -63,7 +65,7 @@ public record Field(
             literal.substring(1, comma), literal.substring(comma + 1, literal.length() - 1));
       }
       case BOOLEAN -> Boolean.parseBoolean(literal) ? 1 : 0;
-      case ID, TEXT, KEYWORD, ATTRIBUTES ->
+      case ID, TEXT, KEYWORD, ATTRIBUTES, VECTOR ->
           throw new IllegalStateException(name + " is not numeric");
     };
   }
@@ -112,12 +114,12 @@ public record Field(
   }
 
   Field named(String other) {
-    return new Field(ordinal, other, type, searched, headline, places, language);
+    return new Field(ordinal, other, type, searched, headline, places, dimensions, language);
   }
 
   /** Whether the same values fit both, and are held alike. */
   public boolean takesValuesAs(Field other) {
-    return type == other.type && places == other.places;
+    return type == other.type && places == other.places && dimensions == other.dimensions;
   }
 
   /** The refusal of a value that is not of this field's type. */
@@ -131,7 +133,7 @@ public record Field(
     return switch (type) {
       case DECIMAL, INTEGER -> units(literal);
       case NUMBER -> BigDecimal.valueOf(sortable(Double.parseDouble(literal)));
-      case TIME, BOOLEAN, POINT, ID, TEXT, KEYWORD, ATTRIBUTES ->
+      case TIME, BOOLEAN, POINT, ID, TEXT, KEYWORD, ATTRIBUTES, VECTOR ->
           BigDecimal.valueOf(sortable(literal));
     };
   }

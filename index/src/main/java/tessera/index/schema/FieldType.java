@@ -20,7 +20,11 @@ public enum FieldType {
   /** An object of keywords. See {@link Attributes}. */
   ATTRIBUTES,
   /** A latitude and a longitude. See {@link Points}. */
-  POINT;
+  POINT,
+  /**
+   * So many numbers, which are compared by their cosine. See {@link tessera.index.vector.Vectors}.
+   */
+  VECTOR;
 
   /** Whether values have an order, and are held as a {@code long} that sorts as they do. */
   public boolean isOrdered() {
@@ -30,7 +34,7 @@ public enum FieldType {
   /** Whether a value is held as one {@code long}. */
   public boolean isNumeric() {
     return switch (this) {
-      case ID, TEXT, KEYWORD, ATTRIBUTES -> false;
+      case ID, TEXT, KEYWORD, ATTRIBUTES, VECTOR -> false;
       case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN, POINT -> true;
     };
   }
@@ -54,6 +58,7 @@ public enum FieldType {
       case INTEGER -> "an integer";
       case POINT -> "[latitude, longitude], numbers from -90 to 90 and from -180 to 180";
       case BOOLEAN -> "true or false";
+      case VECTOR -> "a list of numbers, or base64";
       case ATTRIBUTES -> "an object whose members are strings or lists of strings";
       case TIME -> "an RFC 3339 time, such as \"2026-01-31T09:30:00Z\"";
     };

@@ -12,6 +12,7 @@ import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.text.Analysis;
+import tessera.index.vector.Codebook;
 
 /** The indexed fields of a cluster's listings. Immutable; equal schemas have equal JSON. */
 public final class Schema {
@@ -40,11 +41,15 @@ public final class Schema {
   private final Map<String, Field> byName = new HashMap<>();
   private final Field rank;
   private final Analysis analysis;
+  private final List<Field> vectorFields;
+  private final Map<String, Codebook> codebooks;
   private final String json;
   private final long fingerprint;
   private final byte[][] jsonLabels;
 
-  Schema(List<Field> fields, Field rank, int analysisVersion) {
+  Schema(List<Field> fields, Field rank, int analysisVersion, Map<String, Codebook> codebooks) {
+    this.codebooks = codebooks;
+    vectorFields = fields.stream().filter(field -> field.type() == FieldType.VECTOR).toList();
     this.fields = List.copyOf(fields);
     this.rank = rank;
     analysis =
@@ -54,7 +59,7 @@ public final class Schema {
             fields.stream()
                 .anyMatch(field -> field.type() == FieldType.TEXT && field.language() == null));
     fields.forEach(field -> byName.put(field.name(), field));
-    json = SchemaFile.write(fields, rank, analysisVersion);
+    json = SchemaFile.write(fields, rank, analysisVersion, codebooks);
     // A schema's names have no character that JSON escapes.
     jsonLabels =
         fields.stream()
@@ -102,6 +107,23 @@ public final class Schema {
     return SchemaFile.change(this, Json.read(changes.getBytes(UTF_8)));
   }
 
+  /** This schema with another codebook for a vector field. */
+  public Schema withCodebook(Field field, Codebook codebook) {
+    Map<String, Codebook> all = new HashMap<>(codebooks);
+    all.put(field.name(), codebook);
+    return new Schema(fields, rank, analysis.version(), all);
+  }
+
+  /** What its users have said of it. */
+  public Schema withoutCodebooks() {
+    return codebooks.isEmpty() ? this : new Schema(fields, rank, analysis.version(), Map.of());
+  }
+
+  /** The same, of what {@link #toJson} gave. */
+  public static String withoutCodebooks(String json) {
+    return SchemaFile.withoutCodebooks(json);
+  }
+
   /** Refuses a schema that several changes have led to, if one change could not. */
   public void requireMayBecome(Schema next) {
     SchemaFile.requireFieldsKept(this, next);
@@ -119,6 +141,16 @@ public final class Schema {
   /** All fields, by ordinal. The first is {@code id}. */
   public List<Field> fields() {
     return fields;
+  }
+
+  /** By ordinal. */
+  public List<Field> vectorFields() {
+    return vectorFields;
+  }
+
+  /** Null until one has been trained for that vector field. */
+  public @Nullable Codebook codebook(Field field) {
+    return codebooks.get(field.name());
   }
 
   public Optional<Field> field(String name) {

@@ -3,14 +3,18 @@ package tessera.index.schema;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.text.Analysis;
 import tessera.index.text.Language;
+import tessera.index.vector.Codebook;
+import tessera.index.vector.Vectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -19,15 +23,19 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * <pre>
  * {"fields": {NAME: {"type": TYPE, "searched": BOOL, "headline": BOOL, "places": INT,
- *                    "language": CODE}, ...},
- *  "rank": NAME, "analysis": INT}
+ *                    "language": CODE, "dimensions": INT}, ...},
+ *  "rank": NAME, "analysis": INT, "codebooks": {NAME: TEXT, ...}}
  * </pre>
  */
 final class SchemaFile {
-  private static final Field ID = new Field(0, "id", FieldType.ID, false, false, 0, null);
+  private static final Field ID = new Field(0, "id", FieldType.ID, false, false, 0, 0, null);
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
   private static final List<String> MEMBERS = List.of("fields", "rank", "analysis");
   private static final int MAX_PLACES = 18;
+  private static final int MAX_VECTOR_FIELDS = 4;
+
+  /** Only the cluster itself writes this member. */
+  private static final String CODEBOOKS = "codebooks";
 
   private SchemaFile() {}
 
@@ -36,7 +44,8 @@ final class SchemaFile {
    * what the first release lacked is left out unless it is used, since segments name their schema
    * by a hash of this text.
    */
-  static String write(List<Field> fields, Field rank, int analysis) {
+  static String write(
+      List<Field> fields, Field rank, int analysis, Map<String, Codebook> codebooks) {
     ObjectNode file = Json.MAPPER.createObjectNode();
     ObjectNode definitions = file.putObject("fields");
     for (Field field : fields) {
@@ -46,6 +55,7 @@ final class SchemaFile {
         case TEXT, KEYWORD ->
             definition.put("searched", field.searched()).put("headline", field.headline());
         case DECIMAL -> definition.put("places", field.places());
+        case VECTOR -> definition.put("dimensions", field.dimensions());
         case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES, POINT -> {}
       }
       if (field.language() != null) {
@@ -53,10 +63,22 @@ final class SchemaFile {
       }
     }
     file.put("rank", rank.name());
-    return (analysis == Analysis.OLDEST_VERSION ? file : file.put("analysis", analysis)).toString();
+    if (analysis != Analysis.OLDEST_VERSION) {
+      file.put("analysis", analysis);
+    }
+    new TreeMap<>(codebooks)
+        .forEach((name, codebook) -> file.withObjectProperty(CODEBOOKS).put(name, codebook.text()));
+    return file.toString();
+  }
+
+  /** They come last, so their megabytes need not be read. A field may have either name too. */
+  static String withoutCodebooks(String written) {
+    int start = written.indexOf(",\"" + CODEBOOKS + "\":", written.indexOf("\"rank\":\""));
+    return start < 0 ? written : written.substring(0, start) + "}";
   }
 
   static Schema read(JsonNode file, int unnamedAnalysis) {
+    JsonNode codebooks = file instanceof ObjectNode members ? members.remove(CODEBOOKS) : null;
     requireMembers(file, "a schema", MEMBERS);
     int analysis = file.has("analysis") ? analysis(file.get("analysis")) : unnamedAnalysis;
     JsonNode definitions = file.path("fields");
@@ -78,12 +100,16 @@ final class SchemaFile {
     require(
         fields.size() <= Schema.MAX_FIELDS,
         "a schema may have up to " + Schema.MAX_FIELDS + " fields");
+    require(
+        fields.stream().filter(field -> field.type() == FieldType.VECTOR).count()
+            <= MAX_VECTOR_FIELDS,
+        "a schema may have up to " + MAX_VECTOR_FIELDS + " vector fields");
     String rank = file.path("rank").stringValue("");
     return fields.stream()
         .filter(field -> field.name().equals(rank) && field.type().isOrdered())
         .filter(field -> field.type() != FieldType.BOOLEAN)
         .findFirst()
-        .map(field -> new Schema(fields, field, analysis))
+        .map(field -> new Schema(fields, field, analysis, codebooks(codebooks, fields)))
         .orElseThrow(
             () ->
                 INVALID_REQUEST.because(
@@ -110,7 +136,7 @@ final class SchemaFile {
   static Schema change(Schema schema, JsonNode changes) {
     requireMembers(changes, "a re-index", MEMBERS);
     ObjectNode file = (ObjectNode) Json.MAPPER.readTree(schema.toJson());
-    file.put("analysis", Analysis.VERSION);
+    file.put("analysis", Analysis.VERSION).remove(CODEBOOKS);
     ObjectNode definitions = file.withObjectProperty("fields");
     file.setAll((ObjectNode) changes);
     if (changes.path("fields") instanceof ObjectNode changed) {
@@ -123,7 +149,24 @@ final class SchemaFile {
         "field %s: orders the listings, so only a new cluster can change it or rank by another"
             .formatted(Json.excerpt(schema.rank().name())));
     requireFieldsKept(schema, next);
+    for (Field field : schema.vectorFields()) {
+      Codebook codebook = schema.codebook(field);
+      if (codebook != null && field.equals(next.fields().get(field.ordinal()))) {
+        next = next.withCodebook(field, codebook);
+      }
+    }
     return next;
+  }
+
+  private static Map<String, Codebook> codebooks(@Nullable JsonNode given, List<Field> fields) {
+    Map<String, Codebook> codebooks = new HashMap<>();
+    for (Field field : fields) {
+      if (given != null && field.type() == FieldType.VECTOR && given.has(field.name())) {
+        String text = given.path(field.name()).stringValue("");
+        codebooks.put(field.name(), Codebook.parse(text, field.dimensions()));
+      }
+    }
+    return codebooks;
   }
 
   /** Under analysis 1 a cursor does not say what type its sort key has. */
@@ -148,6 +191,7 @@ final class SchemaFile {
           case TEXT -> List.of("type", "searched", "headline", "language");
           case KEYWORD -> List.of("type", "searched", "headline");
           case DECIMAL -> List.of("type", "places");
+          case VECTOR -> List.of("type", "dimensions");
           case ID, INTEGER, TIME, NUMBER, BOOLEAN, ATTRIBUTES, POINT -> List.of("type");
         });
     boolean headline = flag(definition, "headline", false);
@@ -157,7 +201,16 @@ final class SchemaFile {
         searched || type != FieldType.TEXT,
         "a text field must be searched; to store it only, leave it out of the schema");
     int places = type == FieldType.DECIMAL ? places(definition.path("places")) : 0;
-    return new Field(ordinal, name, type, searched, headline, places, language(definition));
+    int dimensions = type == FieldType.VECTOR ? dimensions(definition.path("dimensions")) : 0;
+    return new Field(
+        ordinal, name, type, searched, headline, places, dimensions, language(definition));
+  }
+
+  private static int dimensions(JsonNode count) {
+    require(
+        count.isInt() && count.intValue() >= 2 && count.intValue() <= Vectors.MAX_DIMENSIONS,
+        "a vector needs \"dimensions\", from 2 to " + Vectors.MAX_DIMENSIONS);
+    return count.intValue();
   }
 
   private static int analysis(JsonNode version) {

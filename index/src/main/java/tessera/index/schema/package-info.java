@@ -26,7 +26,7 @@
  * </ol>
  *
  * <p>A type that needs a structure of its own also needs a new segment format, in {@code
- * SegmentWriter}, both {@code SegmentSource}s and {@code Segment}.
+ * SegmentWriter}, both {@code SegmentSource}s and {@code Segment}. {@code VECTOR} is such a type.
  */
 @NullMarked
 package tessera.index.schema;

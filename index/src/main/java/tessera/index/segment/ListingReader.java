@@ -11,6 +11,7 @@ import tessera.index.io.CorruptDataException;
 import tessera.index.io.MappedReads;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.listing.Overlay;
+import tessera.index.listing.Projection;
 
 /**
  * Reads stored listings that lie anywhere in any segments, in the order in which they were added.
@@ -129,6 +130,13 @@ public final class ListingReader {
   /** What its snapshot lays over the present listing. */
   public Overlay overlay() {
     return segment(current).overlay(docs[current]);
+  }
+
+  /** The same, with the listing's vectors if they are to be written. */
+  public Overlay overlayFor(Projection fields) {
+    return fields.hasVector()
+        ? overlay().then(segment(current).segment().vectorsOf(docs[current]))
+        : overlay();
   }
 
   /** Forgets the listings, and lets go of their segments. */

@@ -67,10 +67,11 @@ public record LiveSegment(
             written, segment.bytes().isVerified(), patches, field.ordinal(), patched);
   }
 
-  /** As {@link Segment#stored}, with this snapshot's overlay. */
+  /** As {@link Segment#stored}, with its vectors and this snapshot's overlay. */
   public void stored(int doc, BytesRefBuilder into) {
     segment.stored(doc, into);
     overlay(doc).applyTo(into);
+    segment.vectorsOf(doc).applyTo(into);
   }
 
   /** All that this snapshot sees laid over a doc. */

@@ -19,12 +19,14 @@ import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.Varints;
 import tessera.index.listing.Listing;
+import tessera.index.listing.Overlay;
 import tessera.index.postings.ListContext;
 import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
+import tessera.index.vector.VectorColumn;
 
 /**
  * An immutable set of listings in rank order. Thread-safe. Any method here, or of what it returns,
@@ -55,6 +57,7 @@ public final class Segment {
   private final WrittenNumbers[] numbers;
   private final WrittenNumbers ranks;
 
+  private final VectorColumn[] vectors;
   private final KeywordColumn[] keywords;
   private final TermDictionary dictionary;
   private final SegmentCache cache = new SegmentCache();
@@ -81,6 +84,11 @@ public final class Segment {
     ranks = numbers[schema.rank().ordinal()];
     if (bytes.version() >= Headlines.FIRST_FORMAT) {
       var _ = contents.nextLong(); // Reserved.
+    }
+    vectors = new VectorColumn[schema.fields().size()];
+    for (Field field : schema.vectorFields()) {
+      vectors[field.ordinal()] =
+          new VectorColumn(contents, field.dimensions(), schema.codebook(field));
     }
 
     ListContext listContext = new ListContext(bytes, size);
@@ -150,7 +158,7 @@ public final class Segment {
 
   /**
    * Replaces the builder's content with a listing's {@linkplain Listing#stored() stored form}, as
-   * it was written. A snapshot reads {@link LiveSegment#stored}.
+   * it was written but for its vectors. A snapshot reads {@link LiveSegment#stored}.
    */
   public void stored(int doc, BytesRefBuilder into) {
     stored.get(Objects.checkIndex(doc, size), into);
@@ -246,6 +254,19 @@ public final class Segment {
 
   public KeywordColumn keywords(Field field) {
     return Objects.requireNonNull(keywords[field.ordinal()], "not a keyword field");
+  }
+
+  public VectorColumn vectors(Field field) {
+    return Objects.requireNonNull(vectors[field.ordinal()], "not a vector field");
+  }
+
+  /** What makes a {@link #stored} listing whole. */
+  public Overlay vectorsOf(int doc) {
+    return schema.vectorFields().isEmpty()
+        ? Overlay.EMPTY
+        : Overlay.restoring(
+            schema.vectorFields(),
+            field -> vectors(field).has(doc) ? vectors(field).stored(doc) : null);
   }
 
   public Headlines headlines() {

@@ -7,10 +7,12 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.BytesColumn;
 import tessera.index.listing.CommonBytes;
+import tessera.index.schema.Field;
+import tessera.index.vector.CellLists;
 
 /**
  * Finds the ranges of a merge's output that its inputs have too: the stored listings, less what
- * patches have changed, the ids and the headlines' tokens.
+ * patches have changed, the ids, the headlines' tokens and the vectors' codes.
  */
 public final class SharedRanges {
   /** Where each doc of the output came from. */
@@ -58,7 +60,28 @@ public final class SharedRanges {
     }
     visitColumn(Segment::ids);
     visitColumn(segment -> segment.headlines().written());
+    for (Field field : output.schema().vectorFields()) {
+      visitColumn(segment -> segment.vectors(field).codes());
+      visitSignCodes(field);
+    }
     return true;
+  }
+
+  private void visitSignCodes(Field field) {
+    CellLists merged = output.vectors(field).lists();
+    for (int cell = 0; merged != null && cell < merged.codebook().cellCount(); cell++) {
+      for (int row = merged.start(cell); row < merged.start(cell + 1); row++) {
+        int doc = merged.docAt(row);
+        int input = origins.inputOf(doc);
+        CellLists source = inputs.get(input).segment().vectors(field).listsIn(merged.codebook());
+        if (source != null) {
+          int entry = merged.rowOf(doc, 0) == row ? 0 : 1;
+          long from = source.offsetOf(source.rowOf(origins.docInInput(doc), entry));
+          long to = merged.offsetOf(row);
+          visitor.visit(to, input, from, (int) (merged.offsetOf(row + 1) - to));
+        }
+      }
+    }
   }
 
   /** A segment's column is null if its file has none. */

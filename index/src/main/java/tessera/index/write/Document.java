@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.io.ShortBytes;
@@ -20,6 +21,7 @@ import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
 import tessera.index.text.HeadlineSplitter;
+import tessera.index.vector.StoredVector;
 
 /**
  * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
@@ -39,6 +41,8 @@ public final class Document {
   /** The processor fetches the rest of a longer array by itself. */
   private static final int LINES_FETCHED = 8;
 
+  private static final StoredVector[] NO_VECTORS = {};
+
   static final Comparator<Document> RANK_ORDER =
       (a, b) ->
           a.rank != b.rank
@@ -51,6 +55,10 @@ public final class Document {
   private final byte[] id;
   private final byte[] packed;
   private final boolean large;
+
+  /** By ordinal. Empty if the schema has no vector field. */
+  private final @Nullable StoredVector[] vectors;
+
   private final long rank;
 
   /** The id's first eight bytes, which settle most ties of rank without a cache miss. */
@@ -70,6 +78,7 @@ public final class Document {
     idStart = Long.reverseBytes(ShortBytes.word(Arrays.copyOf(id, Long.BYTES), 0));
     packed = listing.packed();
     large = listing.isLarge();
+    vectors = schema.vectorFields().isEmpty() ? NO_VECTORS : placedVectors(listing, schema);
     numbers = new long[2 * schema.fields().size()];
     ShortBytes.reserve(terms, listing.stored().length * 5 / 4); // Enough for most text.
     setNumber(schema.rank(), 0);
@@ -124,9 +133,18 @@ public final class Document {
     return id;
   }
 
-  /** Its listing as a segment stores it. */
+  /** See {@link Listing#packed}. */
   public byte[] packed() {
     return packed;
+  }
+
+  /** Its listing as a segment stores it. */
+  BytesRef stored() {
+    return vectors.length == 0 ? new BytesRef(packed) : Listing.withoutVectors(packed);
+  }
+
+  @Nullable StoredVector vector(Field field) {
+    return vectors[field.ordinal()];
   }
 
   /** Its {@link tessera.index.text.HeadlineTokens}. */
@@ -195,6 +213,15 @@ public final class Document {
 
   static int headlineBit(byte[] terms, int headerOffset) {
     return terms[headerOffset] & 1;
+  }
+
+  private static @Nullable StoredVector[] placedVectors(Listing listing, Schema schema) {
+    @Nullable StoredVector[] placed = new StoredVector[schema.fields().size()];
+    for (Field field : schema.vectorFields()) {
+      StoredVector vector = listing.vector(field);
+      placed[field.ordinal()] = vector == null ? null : vector.placedIn(schema.codebook(field));
+    }
+    return placed;
   }
 
   private long termsBuildBytes() {

@@ -7,6 +7,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
+import tessera.index.vector.VectorSource;
 
 /** A flush's documents, sorted and inverted on the heap. */
 final class FlushSource implements SegmentSource {
@@ -38,7 +39,7 @@ final class FlushSource implements SegmentSource {
     if (doc % GROUP == 0) {
       Document.fetchValues(documents, doc, Math.min(doc + GROUP, documents.length));
     }
-    return new BytesRef(documents[doc].packed());
+    return documents[doc].stored();
   }
 
   @Override
@@ -47,6 +48,11 @@ final class FlushSource implements SegmentSource {
       Document.fetchHeadlines(documents, doc, Math.min(doc + GROUP, documents.length));
     }
     return documents[doc].headline();
+  }
+
+  @Override
+  public VectorSource vectors(Field field) {
+    return new VectorSource.Placed(doc -> documents[doc].vector(field));
   }
 
   @Override

@@ -17,6 +17,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 import tessera.index.segment.StoredHeadline;
+import tessera.index.vector.VectorSource;
 
 /**
  * A merge's live listings. Patches are folded in and postings renumbered; no text is analysed
@@ -79,6 +80,12 @@ final class MergeSource implements SegmentSource {
     }
     input.headlines().get(there, headline);
     return headline.get();
+  }
+
+  @Override
+  public VectorSource vectors(Field field) {
+    return new VectorSource.Merged(
+        doc -> inputs[order.inputOf(doc)].segment().vectors(field), order::docInInput);
   }
 
   @Override

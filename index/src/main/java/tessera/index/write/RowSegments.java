@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.vector.VectorSource;
 
 /**
  * Segments that hold plain rows in place of listings. They have no terms, and are looked up by id,
@@ -58,6 +59,11 @@ public final class RowSegments {
     @Override
     public OptionalLong number(Field field, int doc) {
       return OptionalLong.of(rows.get(doc).rank);
+    }
+
+    @Override
+    public VectorSource vectors(Field field) {
+      return new VectorSource.Placed(_ -> null);
     }
 
     @Override

@@ -5,6 +5,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
+import tessera.index.vector.VectorSource;
 
 /**
  * The listings of a segment that is about to be written: a flush's documents, or a merge's inputs.
@@ -21,6 +22,8 @@ public interface SegmentSource {
   BytesRef headline(int doc);
 
   OptionalLong number(Field field, int doc);
+
+  VectorSource vectors(Field field);
 
   /**
    * See {@link tessera.index.listing.Listing#isLarge()}. It is asked after {@link #stored} of the

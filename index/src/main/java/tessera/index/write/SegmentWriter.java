@@ -21,6 +21,7 @@ import tessera.index.segment.Segment;
 import tessera.index.segment.StoredListings;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
+import tessera.index.vector.VectorColumn;
 
 /**
  * Writes a segment in one pass, for a flush and a merge alike. The bytes depend on nothing but the
@@ -34,6 +35,7 @@ import tessera.index.text.Analysis;
  * headlines  from format 6 on: the {@link Headlines}
  * large      {@link Packed} 1 for each listing near the size limit; of no width if none is
  * numbers    for each numeric field, its {@linkplain NumericValues#write column}
+ * vectors    for each vector field, its {@link VectorColumn}
  * unused     contents only: an offset, at which format 4 had a section
  * words      the {@linkplain PostingsWriter lists} of words
  * keywords   for each keyword field, its lists and its {@linkplain KeywordColumnWriter column}
@@ -89,6 +91,9 @@ public final class SegmentWriter {
     writeNumbers();
     if (out.version() >= Headlines.FIRST_FORMAT) {
       out.describe(0); // Reserved.
+    }
+    for (Field field : schema.vectorFields()) {
+      VectorColumn.write(out, size, source.vectors(field), schema.codebook(field), starts, scratch);
     }
     out.describe(out.offset());
     writeTerms(new TermDictionaryWriter(new PostingsWriter(out, size), scratch));

@@ -13,6 +13,7 @@ import tessera.index.io.ShortBytes;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
 import tessera.index.terms.Term;
+import tessera.index.vector.VectorSource;
 import tessera.index.write.SegmentSource;
 import tessera.index.write.SegmentWriter;
 
@@ -66,6 +67,11 @@ final class SyntheticSource implements SegmentSource {
   @Override
   public BytesRef headline(int doc) {
     return new BytesRef();
+  }
+
+  @Override
+  public VectorSource vectors(Field field) {
+    return new VectorSource.Placed(_ -> null);
   }
 
   @Override

@@ -49,7 +49,8 @@ public final class ConfigHandler {
                 .census(
                     read,
                     Census.NO_VERSION,
-                    census -> answer(read, json -> describe(read.config(), census, json))));
+                    census ->
+                        answer(read, json -> describe(read.config().abridged(), census, json))));
   }
 
   public void synonyms(Exchange exchange) {

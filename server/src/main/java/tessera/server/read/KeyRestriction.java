@@ -69,7 +69,9 @@ final class KeyRestriction {
       restriction.requireVisible(schema.rank().name());
       restriction.checkMembers(members);
       if (!members.hasNonNull("fields")) {
-        fields.forEach(members.putArray("fields")::add);
+        fields.stream()
+            .filter(name -> schema.vectorFields().stream().noneMatch(it -> it.name().equals(name)))
+            .forEach(members.putArray("fields")::add);
       }
     }
     ObjectNode scope = key.limits().scope();
@@ -104,6 +106,7 @@ final class KeyRestriction {
       case "fields" -> checkEach(value, this::requireVisible);
       case "field", "facets", "distinct", "highlight", "boosts", "candidates" ->
           checkEach(value, this::checkFieldOrAttribute);
+      case "similar" -> checkEach(value.path("field"), this::requireVisible);
       case "sort" -> checkEach(value, this::checkSortKey);
       default -> throw INVALID_REQUEST.because("is no member that a key with fields may send");
     }

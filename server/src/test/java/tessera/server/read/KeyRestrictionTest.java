@@ -40,6 +40,7 @@ class KeyRestrictionTest {
         "{'boosts':[{'filter':{'stock':1},'points':1}]}",
         "{'boosts':[{'field':'stock','from':0,'to':9,'points':1}]}",
         "{'candidates':[{'sort':'stock:asc'}]}",
+        "{'similar':{'field':'look','id':'a'}}",
         "{'a_later_member':1}"
       })
   void whatReadsAnotherFieldIsRefused(String search) {
@@ -82,6 +83,27 @@ class KeyRestrictionTest {
 
   private static long centreOf(JsonNode search, Schema schema) {
     return ((Order.ByValue) SearchRequest.parse(search, schema).sort.getFirst()).around().centre;
+  }
+
+  @Test
+  void aKeysVectorFieldIsSearchedButNotSentUnasked() {
+    Schema schema = Schema.listings().with("{\"look\":{\"type\":\"vector\",\"dimensions\":2}}");
+    var limits =
+        new KeyLimits(json("{'stock':1}").asObject(), List.of("popularity", "look"), null, null);
+    ApiKey key = ApiKey.generate("web", Access.SEARCH).limitedTo(limits);
+    var search =
+        new Search(null, false, false, json("{'similar':{'field':'look','id':'a','limit':5}}"));
+    JsonNode members = KeyRestriction.apply(key, search, schema).members();
+    assertThat(members.path("fields")).isEqualTo(json("['popularity']"));
+    assertThat(
+            SearchRequest.parse(members, schema)
+                .query
+                .similar()
+                .orElseThrow()
+                .source
+                .scope()
+                .isScoped())
+        .isTrue();
   }
 
   @Test

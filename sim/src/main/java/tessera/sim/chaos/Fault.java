@@ -66,7 +66,7 @@ enum Fault {
   NEW_LIMITS,
   /** An operator adds a field that clients have been writing all along. */
   NEW_FIELD,
-  /** An operator changes a field or the analysis, or gives up such a change. */
+  /** An operator changes a field, the analysis or a codebook, or gives up such a change. */
   REINDEX,
   /** An operator sets other synonyms. */
   NEW_SYNONYMS;

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import tessera.cluster.api.Caller;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Message.Channel;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -43,6 +44,7 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomLeniency;
+import tessera.verify.random.RandomVectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -433,7 +435,15 @@ final class Injector {
   }
 
   private void reindex(Machine through) {
-    if (dice.chance(0.15)) {
+    List<Field> vectorFields = cluster.layout().schema().vectorFields();
+    if (!vectorFields.isEmpty() && dice.chance(0.7)) {
+      var vectors =
+          new RandomVectors(new SplittableRandom(dice.nextLong()), dice.pick(vectorFields));
+      var change =
+          new ConfigChange.SetCodebook(
+              vectors.field().name(), vectors.codebook(dice.between(2, 40)).text());
+      var _ = through.call(service -> service.reconfigure(change));
+    } else if (dice.chance(0.15)) {
       var _ = through.call(service -> service.reconfigure(new ConfigChange.CancelFields()));
     } else {
       var _ = cluster.reindex(through, dice.pick(SCHEMA_CHANGES).replace('\'', '"'));

@@ -1,11 +1,14 @@
 package tessera.sim.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.cluster.api.ReadConsistency;
@@ -21,6 +24,7 @@ import tessera.verify.history.History;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomRequests;
+import tessera.verify.random.RandomVectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,6 +41,10 @@ final class Market {
   final WriteOrder order;
   final RandomBatches batches;
   final RandomRequests requests;
+
+  /** One for each vector field. */
+  final List<RandomVectors> vectors;
+
   final List<Token> acknowledged = new ArrayList<>();
   final List<Token> snapshotsRead = new ArrayList<>();
   final List<Visit> visits = new ArrayList<>();
@@ -59,9 +67,16 @@ final class Market {
             .withVersions(dice.pick(List.of(0.0, 0.5, 0.9)))
             .withRepeatedPuts(dice.pick(List.of(0.0, 0.6)));
     requests = new RandomRequests(dice.nextLong(), idCount);
+    vectors =
+        cluster.layout().schema().vectorFields().stream()
+            .map(field -> new RandomVectors(new SplittableRandom(dice.nextLong()), field))
+            .toList();
   }
 
   byte[] drawBatch() {
+    if (!vectors.isEmpty() && dice.chance(0.4)) {
+      return drawVectors(dice.pick(vectors));
+    }
     if (!dice.chance(bulkyShare)) {
       return batches.batch(4);
     }
@@ -70,6 +85,18 @@ final class Market {
     ObjectNode line = Json.object();
     line.putObject("put").put("id", "bulky-" + dice.nextInt(4)).put("note", noise);
     return Json.bytes(line);
+  }
+
+  private byte[] drawVectors(RandomVectors values) {
+    StringBuilder lines = new StringBuilder();
+    for (int i = dice.between(1, 12); i > 0; i--) {
+      ObjectNode line = Json.object();
+      line.putObject(dice.chance(0.2) ? "put" : "patch")
+          .put("id", requests.id())
+          .set(values.field().name(), values.value());
+      lines.append(line).append('\n');
+    }
+    return lines.toString().getBytes(UTF_8);
   }
 
   /** One that even the first schema refuses. */

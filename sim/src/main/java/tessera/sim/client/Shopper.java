@@ -54,6 +54,10 @@ final class Shopper {
         (snapshot, catalogue) -> {
           Schema schema = snapshot.index().schema();
           ObjectNode asked = withNote(Market.suit(query, schema), schema);
+          if (!market.vectors.isEmpty() && market.dice.chance(0.6)) {
+            market.dice.pick(market.vectors).addTo(asked, () -> Json.tree(market.requests.id()));
+            market.world.coverage().count("searches by vector");
+          }
           CompletableFuture<ObjectNode> page = catalogue.search(asked);
           request.setAll(asked);
           return page.thenApply(found -> Answers.ofSearch(snapshot.token(), found));

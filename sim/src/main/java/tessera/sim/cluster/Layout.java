@@ -2,13 +2,16 @@ package tessera.sim.cluster;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.sim.world.Dice;
 import tessera.sim.world.Tunings;
 import tessera.store.config.Limits;
 import tessera.store.config.Tuning;
 import tessera.verify.oracle.Json;
+import tessera.verify.random.RandomVectors;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -38,7 +41,7 @@ public record Layout(
         dice.between(1, 3),
         limits,
         Tunings.draw(dice, List.of(2, 3, 4, 8)).withStandbys(dice.chance(0.2) ? 2 : 3),
-        dice.chance(0.7) ? Schema.listings() : drawSchema(dice));
+        drawVectors(dice.chance(0.7) ? Schema.listings() : drawSchema(dice), dice));
   }
 
   public static Limits drawLimits(Dice dice) {
@@ -70,6 +73,17 @@ public record Layout(
   /** With the group that a cluster of any size has until its formats have risen. */
   public Layout withTwoStandbys() {
     return with(tuning.withStandbys(2));
+  }
+
+  /** Some get a vector field, and half of those a codebook from the start. */
+  private static Schema drawVectors(Schema schema, Dice dice) {
+    if (!dice.chance(0.2)) {
+      return schema;
+    }
+    Schema wider = schema.with("{\"look\": {\"type\": \"vector\", \"dimensions\": 5}}");
+    Field look = wider.vectorFields().getFirst();
+    var vectors = new RandomVectors(new SplittableRandom(dice.nextLong()), look);
+    return dice.chance(0.5) ? wider : wider.withCodebook(look, vectors.codebook(12));
   }
 
   /** The usual schema without some fields, which clients write all the same. */

@@ -36,7 +36,11 @@ final class OneSchema implements Invariant {
       boolean wider =
           Schema.parse(config.schema()).fields().size()
               > Schema.parse(before.getValue()).fields().size();
-      cluster.world().coverage().count(wider ? "schemas widened" : "re-indexes");
+      boolean trained =
+          Schema.withoutCodebooks(config.schema())
+              .equals(Schema.withoutCodebooks(before.getValue()));
+      String change = trained ? "codebooks changed" : "re-indexes";
+      cluster.world().coverage().count(wider ? "schemas widened" : change);
     }
     long seq = machine.store().snapshots().newestSeq();
     if (!config.schema().equals(Objects.requireNonNull(bySeq.floorEntry(seq)).getValue())) {

@@ -3,6 +3,7 @@ package tessera.store.config;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
 
 /**
  * What a cluster is created with, and its log then carries. A {@link ConfigChange} gives the next.
@@ -78,6 +79,19 @@ public record Config(
   public Config withSynonyms(SynonymRules next) {
     return new Config(
         schema, schemaSince, nextSchema, next, limits, formats, skippedSecondRelease, pendingLag);
+  }
+
+  /** Without the synonyms and the codebooks, which may be too large for a coordinator's record. */
+  public Config abridged() {
+    return new Config(
+        Schema.withoutCodebooks(schema),
+        schemaSince,
+        nextSchema == null ? null : Schema.withoutCodebooks(nextSchema),
+        SynonymRules.NONE,
+        limits,
+        formats,
+        skippedSecondRelease,
+        pendingLag);
   }
 
   public Config withPendingLag(@Nullable PendingLag next) {

@@ -7,7 +7,9 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.vector.Codebook;
 
 /**
  * What an operator asks to have changed in the cluster's {@link Config}. The primary applies it to
@@ -25,6 +27,12 @@ public sealed interface ConfigChange {
   /** Why a node must not pass it on yet: the previous release's primary could not read it. */
   default Optional<Refusal> objectionIn(Formats formats) {
     return Optional.empty();
+  }
+
+  private static void requireReadable(Schema schema, Formats formats) {
+    if (!schema.vectorFields().isEmpty() && !formats.hasLog(Formats.SIXTH_LOG)) {
+      throw Formats.needsThisRelease("a vector field");
+    }
   }
 
   /** Moves on to formats that every node reads. No format ever goes back. */
@@ -45,8 +53,9 @@ public sealed interface ConfigChange {
     @Override
     public Config applyTo(Config config, long nextSeq) {
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
-      String wider = Schema.parse(base).with(definitions).toJson();
-      return wider.equals(base) ? config : config.withNextSchema(wider);
+      Schema wider = Schema.parse(base).with(definitions);
+      requireReadable(wider, config.formats());
+      return wider.toJson().equals(base) ? config : config.withNextSchema(wider.toJson());
     }
   }
 
@@ -65,7 +74,28 @@ public sealed interface ConfigChange {
       if (changed.analysis().version() > config.formats().analysis()) {
         throw Formats.needsThisRelease("analysis " + changed.analysis().version());
       }
+      requireReadable(changed, config.formats());
       String next = changed.toJson();
+      return config.withNextSchema(next.equals(config.schema()) ? null : next);
+    }
+  }
+
+  /**
+   * Begins to place every vector of a field in the cells of a codebook, as a re-index would.
+   *
+   * @param codebook its {@linkplain Codebook#text text}
+   */
+  record SetCodebook(String field, String codebook) implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      Schema base = Schema.parse(Objects.requireNonNullElse(config.nextSchema(), config.schema()));
+      Field vectors =
+          base.vectorFields().stream()
+              .filter(each -> each.name().equals(field))
+              .findFirst()
+              .orElseThrow(() -> INVALID_REQUEST.because(field + " is not a vector field"));
+      String next =
+          base.withCodebook(vectors, Codebook.parse(codebook, vectors.dimensions())).toJson();
       return config.withNextSchema(next.equals(config.schema()) ? null : next);
     }
   }

@@ -57,8 +57,8 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
       LogPosition nextSchemaGivenUpAt) {
     /** Synonyms may be many, so those that have not changed are not parsed again. */
     public static Settings of(Config config, @Nullable Settings before, LogPosition at) {
-      Schema schema = Schema.parse(config.schema());
-      Schema next = config.nextSchema() == null ? null : Schema.parse(config.nextSchema());
+      Schema schema = parse(config.schema(), before);
+      Schema next = config.nextSchema() == null ? null : parse(config.nextSchema(), before);
       return new Settings(
           config,
           schema,
@@ -69,6 +69,16 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
               ? before.synonyms
               : Synonyms.of(config.synonyms().json(), schema.analysis()),
           before == null ? LogPosition.START : before.givenUpAt(schema, next, at));
+    }
+
+    /** Codebooks make a schema large, so one that is known is not parsed again. */
+    private static Schema parse(String json, @Nullable Settings before) {
+      if (before != null && before.nextSchema != null && json.equals(before.config.nextSchema())) {
+        return before.nextSchema;
+      }
+      return before != null && json.equals(before.config.schema())
+          ? before.schema
+          : Schema.parse(json);
     }
 
     private LogPosition givenUpAt(Schema inForce, @Nullable Schema next, LogPosition change) {

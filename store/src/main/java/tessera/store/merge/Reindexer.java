@@ -21,12 +21,17 @@ import tessera.store.segment.StoredSegment;
 public final class Reindexer {
   private final Schema from;
   private final Schema to;
+
+  /** A merge places vectors by itself, so no text need be analysed for that. */
+  private final boolean onlyCodebooksDiffer;
+
   private final DataFile spill;
   private final SpilledRuns runs;
 
   public Reindexer(Schema from, Schema to, int format, FileOutput spill, HeapPool heap) {
     this.from = from;
     this.to = to;
+    onlyCodebooksDiffer = from.withoutCodebooks().equals(to.withoutCodebooks());
     this.spill = spill.file();
     this.runs = new SpilledRuns(to, format, spill, heap);
   }
@@ -43,7 +48,7 @@ public final class Reindexer {
   long expectedSpillBytes(List<StoredSegment> inputs) {
     return runs.expectedBytes(
         inputs.stream()
-            .filter(input -> !input.hasEdition(to))
+            .filter(input -> !input.hasEdition(to) && !onlyCodebooksDiffer)
             .mapToLong(input -> input.live().liveCount())
             .sum());
   }
@@ -55,6 +60,8 @@ public final class Reindexer {
       for (StoredSegment input : inputs) {
         if (input.hasEdition(to)) {
           editions.add(input.under(to).live());
+        } else if (onlyCodebooksDiffer) {
+          editions.add(input.live());
         } else {
           SegmentAccess.of(List.of(input.live()), readers -> analyse(readers.getFirst()));
         }

@@ -32,6 +32,7 @@ final class Fit {
               && value.size() == 2
               && isWithin(90, value.get(0))
               && isWithin(180, value.get(1));
+      case VECTOR -> Similarity.rounded(field, value) != null;
       case BOOLEAN -> value.isBoolean();
       case ATTRIBUTES -> value.isObject() && areAttributes(value);
     };

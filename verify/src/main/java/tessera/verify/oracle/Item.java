@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
@@ -76,7 +77,7 @@ final class Item {
   Item under(Schema other, Vocabulary vocabulary) {
     Item known = converted;
     if (known == null || !known.schema.equals(other)) {
-      known = of(toJson(), other, vocabulary);
+      known = of(toJson(Cell::given), other, vocabulary);
       converted = known;
     }
     return known;
@@ -142,11 +143,15 @@ final class Item {
   }
 
   ObjectNode toJson() {
+    return toJson(Cell::kept);
+  }
+
+  private ObjectNode toJson(Function<Cell, JsonNode> valueOf) {
     ObjectNode json = Json.object();
     for (Field field : schema.fields()) {
       Cell cell = cell(field);
       if (cell != null) {
-        json.set(field.name(), cell.given());
+        json.set(field.name(), valueOf.apply(cell));
       }
     }
     return json.setAll(unindexed);

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,11 @@ public final class Oracle {
   private final Set<Schema> unlike = new HashSet<>();
 
   private final NavigableMap<Long, Schema> schemas = new TreeMap<>();
+
+  /** The same with their codebooks, which bear on nothing but the nearest. */
+  private final NavigableMap<Long, Schema> trained = new TreeMap<>();
+
+  private final Similarity similarity = new Similarity();
   private final Vocabulary vocabulary = new Vocabulary();
   private final Map<String, Versions> byId = new HashMap<>();
   private final Map<String, Stamps> stampsById = new HashMap<>();
@@ -112,12 +118,14 @@ public final class Oracle {
 
   /** {@code later} has each later schema under the seq at which it came into force. */
   public Oracle(Schema first, Map<Long, Schema> later) {
-    schemas.put(0L, first);
-    schemas.putAll(later);
+    trained.put(0L, first);
+    trained.putAll(later);
+    trained.forEach((since, schema) -> schemas.put(since, schema.withoutCodebooks()));
     last = schemas.lastEntry().getValue();
     for (Schema schema : schemas.values()) {
       if (schema.analysis().version() != last.analysis().version()
-          || !last.fields().containsAll(schema.fields())) {
+          || !last.fields().containsAll(schema.fields())
+          || !last.vectorFields().equals(schema.vectorFields())) {
         unlike.add(schema);
       }
     }
@@ -125,10 +133,11 @@ public final class Oracle {
 
   /** Puts one of its later schemas in force at a seq that was not known when it was made. */
   public void changeSchema(Schema schema, long since) {
-    if (!schemas.containsValue(schema)) {
+    if (!schemas.containsValue(schema.withoutCodebooks())) {
       throw new IllegalArgumentException("the listings have not been analysed for " + schema);
     }
-    schemas.put(since, schema);
+    trained.put(since, schema);
+    schemas.put(since, schema.withoutCodebooks());
     skipTo(since);
   }
 
@@ -554,7 +563,8 @@ public final class Oracle {
   }
 
   public Optional<ObjectNode> get(long snapshot, String id) {
-    return Optional.ofNullable(find(snapshot, id)).map(Item::toJson);
+    return Optional.ofNullable(find(snapshot, id))
+        .map(item -> under(schemaAt(snapshot), item).toJson());
   }
 
   /** The {@code listings} and {@code missing} of a request for many ids. */
@@ -625,13 +635,14 @@ public final class Oracle {
   }
 
   private Search prepareSearch(Snapshot listings, long began, JsonNode given) {
-    JsonNode request = notingId(Search.speltOut(given), listings);
+    Function<JsonNode, List<Match>> matcher = other -> selection(listings, began, other).matches();
+    JsonNode request =
+        similarity.settled(
+            notingId(Search.speltOut(given), listings),
+            Objects.requireNonNull(trained.floorEntry(listings.at)).getValue(),
+            matcher);
     return new Search(
-        request,
-        began,
-        schemaAt(listings.at),
-        selection(listings, began, request),
-        other -> selection(listings, began, other).matches());
+        request, began, schemaAt(listings.at), selection(listings, began, request), matcher);
   }
 
   private JsonNode notingId(JsonNode request, Snapshot listings) {

@@ -85,7 +85,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
               bySort(list),
               matches.stream().filter(match -> passes.test(match.item()))));
     }
-    Set<String> named = Set.copyOf(request.path("also").findValuesAsString("id"));
+    Set<String> named = Set.copyOf(Similarity.namedBy(request));
     matches.stream().filter(match -> named.contains(match.item().id())).forEach(inWindow::add);
     List<Match> window = List.copyOf(inWindow);
     Scoring scoring = new Scoring(request, schema);
@@ -110,6 +110,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     Stream<Placed> pinned =
         matcher.apply(byIds).stream()
             .filter(match -> operators.stream().allMatch(each -> each.admits(match.item())))
+            .filter(match -> !Similarity.isSource(match.item(), request))
             .map(match -> new Placed(match, ids.indexOf(match.item().id()), null));
     return Stream.concat(
             pinned, others.stream().filter(other -> !ids.contains(other.match().item().id())))

@@ -93,6 +93,12 @@ final class Scoring {
           boosts.add(earned(boost, match.item()).multiply(boost.path("points").decimalValue()));
     }
     BigDecimal total = boosts;
+    if (request.has("similar")) {
+      BigDecimal cosine = Similarity.cosine(match.item(), request, schema);
+      BigDecimal points = BigDecimal.valueOf(request.path("similar").path("points").asInt(1_000));
+      parts.put("similar", cosine);
+      total = total.add(cosine.multiply(points).setScale(3, RoundingMode.FLOOR));
+    }
     for (Map.Entry<String, Integer> usual : DEFAULT_WEIGHTS.entrySet()) {
       int weight = request.path("weights").path(usual.getKey()).asInt(usual.getValue());
       total = total.add(parts.get(usual.getKey()).decimalValue().multiply(new BigDecimal(weight)));

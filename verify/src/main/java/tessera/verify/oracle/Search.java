@@ -42,7 +42,9 @@ record Search(
   /** A request with the members that its {@code preset} stands for. */
   static JsonNode speltOut(JsonNode request) {
     if (!request.has("preset")) {
-      return request;
+      return request.has("similar")
+          ? Json.object().put("sort", "relevance").setAll(request.asObject())
+          : request;
     }
     ObjectNode shopper =
         Json.object().put("match", "most").put("typos", true).put("sort", "relevance");
@@ -73,7 +75,7 @@ record Search(
     List<Placed> hits = first((long) offset + limit, order, rest).stream().skip(offset).toList();
 
     ObjectNode answer = Json.object();
-    answer.putArray("hits").addAll(hits.stream().map(hit -> project(hit.match())).toList());
+    answer.putArray("hits").addAll(hits.stream().map(hit -> asHit(hit.match())).toList());
     if (request.path("scores").asBoolean(false)) {
       ArrayNode scores = answer.putArray("scores");
       hits.forEach(hit -> scores.add(hit.score()));
@@ -82,8 +84,7 @@ record Search(
       ArrayNode all = answer.putArray("members");
       hits.forEach(
           hit ->
-              all.addArray()
-                  .addAll(members.apply(hit.match()).stream().map(this::project).toList()));
+              all.addArray().addAll(members.apply(hit.match()).stream().map(this::asHit).toList()));
     }
     List<Item> items = hits.stream().map(hit -> hit.match().item()).toList();
     if (request.has("suggest")) {
@@ -141,6 +142,11 @@ record Search(
             .forEach(names::add);
   }
 
+  private ObjectNode asHit(Match match) {
+    List<String> vectors = schema.vectorFields().stream().map(Field::name).toList();
+    return request.has("fields") ? project(match) : project(match).remove(vectors);
+  }
+
   ObjectNode project(Match match) {
     return project(match.item().toJson(), request);
   }
@@ -176,6 +182,9 @@ record Search(
       covered = matcher.apply(wider);
     }
     answer.withObjectProperty("facet_totals").set(name, total(covered));
+    if (Similarity.retrieves(request)) {
+      answer.withObjectProperty("facet_totals").withObjectProperty(name).put("exact", false);
+    }
     if (covered.size() > countUpTo()) {
       covered = first(countUpTo(), Match.RANK_ORDER, covered.stream());
     }

@@ -75,8 +75,9 @@ final class Selection {
             Scoring.isAskedFor(request)
                 ? Scoring.window(request, words.size() > MAX_SHORT_WORDS)
                 : 0);
-    isWordless = words.isEmpty() && !query.isBlank();
-    named = Set.copyOf(request.path("also").findValuesAsString("id"));
+    isWordless = words.isEmpty() && (!query.isBlank() || Similarity.retrieves(request));
+    named = Set.copyOf(Similarity.namedBy(request));
+    conditions.add(item -> !Similarity.isSource(item, request));
 
     for (Map.Entry<String, JsonNode> entry : request.path("filter").properties()) {
       conditions.add(filters.entry(entry.getKey(), entry.getValue()));

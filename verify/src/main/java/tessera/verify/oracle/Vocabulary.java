@@ -6,6 +6,7 @@ import java.time.OffsetDateTime;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +39,10 @@ final class Vocabulary {
     }
     if (field.type() == FieldType.ATTRIBUTES || field.type() == FieldType.POINT) {
       return new Cell(given, List.of(), null);
+    }
+    if (field.type() == FieldType.VECTOR) {
+      return new Cell(
+          given, Objects.requireNonNull(Similarity.rounded(field, given)), List.of(), null);
     }
     if (field.type() == FieldType.KEYWORD) {
       return keywordCells.computeIfAbsent(
@@ -81,7 +86,7 @@ final class Vocabulary {
       }
       case POINT -> value.decimalValue().setScale(3, RoundingMode.HALF_UP); // A distance in km.
       case BOOLEAN -> value.booleanValue() ? BigDecimal.ONE : BigDecimal.ZERO;
-      case ID, TEXT, KEYWORD, ATTRIBUTES ->
+      case ID, TEXT, KEYWORD, ATTRIBUTES, VECTOR ->
           throw new IllegalArgumentException(field + " is not numeric");
     };
   }

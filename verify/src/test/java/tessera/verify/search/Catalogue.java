@@ -15,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.index.Refusal;
+import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.vector.Codebook;
 import tessera.store.SteppedLoop;
 import tessera.store.Store;
 import tessera.store.config.Config;
@@ -160,6 +162,13 @@ final class Catalogue implements AutoCloseable {
   /** Begins to add fields. They come into force in a later {@link #merge}. */
   void addFields(String definitions) {
     save(done -> writer.reconfigure(new ConfigChange.AddFields(definitions), done));
+  }
+
+  /** It comes into force in a later {@link #merge}. */
+  void setCodebook(Field field, Codebook codebook) {
+    save(
+        done ->
+            writer.reconfigure(new ConfigChange.SetCodebook(field.name(), codebook.text()), done));
   }
 
   /** Begins to index for another schema, or gives that up if it is the one in force. */

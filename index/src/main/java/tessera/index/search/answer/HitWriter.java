@@ -44,7 +44,7 @@ public final class HitWriter {
     BytesRefBuilder json = new BytesRefBuilder();
     for (boolean wantsMore = true; wantsMore && listings.next(); ) {
       json.clear();
-      fields.write(listings.written(), listings.overlay(), json);
+      fields.write(listings.written(), listings.overlayFor(fields), json);
       wantsMore = taker.test(json.get());
     }
     listings.clear();
@@ -62,8 +62,8 @@ public final class HitWriter {
     ColdListing cold = listings.cold();
     if (cold == null
         || deferred == null
-        || !deferred.leave(json.length(), cold, listings.overlay(), fields)) {
-      fields.write(listings.written(), listings.overlay(), json);
+        || !deferred.leave(json.length(), cold, listings.overlayFor(fields), fields)) {
+      fields.write(listings.written(), listings.overlayFor(fields), json);
     }
   }
 }

@@ -55,8 +55,12 @@ public final class JsonOutput {
 
   /** Takes the number of matches, or any number past the bound if there are more. */
   public JsonOutput total(long count, long countUpTo) {
+    return total(count, countUpTo, /* mayBeExact= */ true);
+  }
+
+  public JsonOutput total(long count, long countUpTo, boolean mayBeExact) {
     raw("{\"value\":").number(Math.min(count, countUpTo));
-    return raw(count <= countUpTo ? ",\"exact\":true}" : ",\"exact\":false}");
+    return raw(mayBeExact && count <= countUpTo ? ",\"exact\":true}" : ",\"exact\":false}");
   }
 
   public JsonOutput string(String text) {

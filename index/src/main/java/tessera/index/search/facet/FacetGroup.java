@@ -54,7 +54,8 @@ public record FacetGroup(Query query, List<Facet> facets) {
     out.raw("},\"facet_totals\":{");
     for (int i = 0; i < facets.size(); i++) {
       out.commaUnlessFirst(i).string(facets.get(i).field().name()).raw(":");
-      out.total(totals[i], request.countUpTo);
+      // Another filter would have other nearest listings, so a count does not say what it leaves.
+      out.total(totals[i], request.countUpTo, !request.query.seeksNearest());
     }
     out.raw("}");
   }

@@ -2,6 +2,7 @@ package tessera.index.search.gather;
 
 import java.util.List;
 import java.util.Optional;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
@@ -69,17 +70,24 @@ public interface Gather<T> {
       int partitions) {
 
     if (request.idReading.isEmpty()) {
-      return new SearchGather(Responder.encode(members), request, after, partitions);
+      return searchAsMeant(members, request, after, partitions);
     }
     IdReading id = request.idReading.get();
     return new ChainedGather<>(
         search(id.probeMembers(), schema, id.probe(), null, partitions),
         found ->
-            new SearchGather(
-                Responder.encode(members),
-                request.meant(found.isPresent(), after),
-                after,
-                partitions));
+            searchAsMeant(members, request.meant(found.isPresent(), after), after, partitions));
+  }
+
+  private static Gather<Optional<SearchAfter>> searchAsMeant(
+      JsonNode members, SearchRequest request, @Nullable SearchAfter after, int partitions) {
+    if (request.query.similar().isEmpty()) {
+      return new SearchGather(Responder.encode(members), request, after, partitions);
+    }
+    BytesRef compact = Responder.encode(request.query.similar().get().compacted(members));
+    return new ChainedGather<>(
+        new NearestGather(compact, request, partitions),
+        found -> new SearchGather(compact, request.with(found), after, partitions));
   }
 
   /**

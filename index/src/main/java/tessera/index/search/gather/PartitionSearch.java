@@ -55,7 +55,7 @@ final class PartitionSearch {
     this.view = view;
     profile = context.profile();
     JsonNode members = SearchJson.read(in.array());
-    request = SearchRequest.parse(members, view.schema(), isId);
+    request = NearestGather.readFound(SearchRequest.parse(members, view.schema(), isId), in);
     RecentSearches.of(view).note(request, members);
     List<FacetGroup> groups = FacetGroup.allOf(request);
     int wordCount = request.query.parsed().words().size();

@@ -45,7 +45,7 @@ record RemoteHit(SearchAfter place, @Nullable Score score, BytesRef encodedValue
   static RemoteHit read(MessageReader in, SearchRequest request, boolean isScored, int partition) {
     return new RemoteHit(
         readPlace(in, request),
-        isScored ? Score.decode(() -> (int) in.signed()) : null,
+        isScored ? Score.decode(() -> (int) in.signed(), request.relevance.orElseThrow()) : null,
         in.undecodedList(),
         partition);
   }

@@ -32,7 +32,8 @@ public final class Responder {
     DECISIONS,
     SEARCH_FOR_ID,
     /** Another ask follows, whose reply is to end with a profile. */
-    PROFILED;
+    PROFILED,
+    NEAREST;
 
     private static final List<Kind> ALL = List.of(values());
 
@@ -60,6 +61,7 @@ public final class Responder {
       case LISTINGS -> ListingGather.reply(view, buffers.hitWriter, in, out);
       case SEARCH -> new PartitionSearch(view, in, false, buffers, context).reply(out);
       case SEARCH_FOR_ID -> new PartitionSearch(view, in, true, buffers, context).reply(out);
+      case NEAREST -> NearestGather.reply(view, buffers.batch, in, context, out);
       case DECISIONS -> DecisionGather.reply(view, buffers.batch, in, context, out);
       case PROFILED -> MalformedMessageException.unless(false, "asks for two profiles");
     }

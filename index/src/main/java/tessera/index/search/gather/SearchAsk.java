@@ -12,6 +12,7 @@ import tessera.index.search.request.Also;
 import tessera.index.search.request.Candidates;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.Similar;
 
 /**
  * What a gatherer wants of one partition in one round of a search. The reply has its parts in this
@@ -78,7 +79,7 @@ record SearchAsk(
 
   /** With room for the pinned listings and the candidates, which a page may have to pass over. */
   private static final int MAX_HITS =
-      SearchRequest.MAX_HITS + 200 + Candidates.MAX_HITS + Also.MAX_IDS;
+      SearchRequest.MAX_HITS + 200 + Candidates.MAX_HITS + Also.MAX_IDS + Similar.MAX_LIMIT;
 
   boolean isEmpty() {
     return counts.isEmpty() && hits.count == 0 && hits.groups.isEmpty() && fetched.isEmpty();

@@ -233,6 +233,9 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
   private byte[] encode(SearchAsk ask) {
     Responder.Kind kind = request.isId ? Responder.Kind.SEARCH_FOR_ID : Responder.Kind.SEARCH;
     MessageWriter out = kind.start().bytes(members);
+    if (request.query.found() != null) {
+      NearestGather.writeFound(request.query.found(), out);
+    }
     out.optional(
         after == null ? null : after.synonyms(),
         kept -> out.bytes(new BytesRef(kept.encodeBefore(new byte[0]))));

@@ -149,6 +149,9 @@ record ConditionFilters(
     if (field.type() == FieldType.ID) {
       return constant(holds);
     }
+    if (field.type() == FieldType.VECTOR) {
+      return DocFilter.where(doc -> live.segment().vectors(field).has(doc) == holds);
+    }
     if (field.type() == FieldType.TEXT) {
       return (docs, count) ->
           batch

@@ -22,8 +22,8 @@ public final class Score {
   }
 
   /** Reads back what {@link #encode} gave. */
-  public static Score decode(IntSupplier in) {
-    int[] parts = new int[Scores.COLUMNS];
+  public static Score decode(IntSupplier in, Relevance relevance) {
+    int[] parts = new int[Scores.columnCount(relevance)];
     Arrays.setAll(parts, _ -> in.getAsInt());
     return new Score(parts);
   }
@@ -34,19 +34,28 @@ public final class Score {
     }
   }
 
+  int size() {
+    return parts.length;
+  }
+
   int part(int column) {
     return parts[column];
   }
 
   /** Appends a JSON object. */
   public void write(Relevance relevance, JsonOutput out) {
-    long total = 0;
-    for (int i = 0; i < parts.length; i++) {
+    boolean hasCosine = parts.length > Scores.COSINES;
+    long total = hasCosine ? Scores.pointsFor(parts[Scores.COSINES], relevance) : 0;
+    for (int i = 0; i < Scores.COSINES; i++) {
       total += (long) Scores.weightOf(i, relevance) * parts[i];
     }
     out.raw("{\"score\":").raw(decimal(total));
     for (int i = 0; i < SIGNALS.length; i++) {
       out.raw(",\"").raw(SIGNALS[i].jsonName).raw("\":").raw(decimal(parts[i]));
+    }
+    if (hasCosine) {
+      out.raw(",\"similar\":")
+          .raw(BigDecimal.valueOf(parts[Scores.COSINES], 2 * PLACES).toPlainString());
     }
     int boosts = parts[BOOSTS];
     out.raw(",\"boosts\":")

@@ -9,6 +9,7 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.Also;
 import tessera.index.search.request.Query;
 import tessera.index.search.request.Relevance;
+import tessera.index.search.request.Similar;
 import tessera.index.segment.IndexView;
 
 /** Scores a window of matches. */
@@ -19,7 +20,7 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
    * @param window with the keys of {@code best_match}
    */
   public Scores score(Window window, Query query, QueryTerms sought, Relevance relevance) {
-    Scores scores = new Scores(window.ranks());
+    Scores scores = new Scores(window.ranks(), Scores.columnCount(relevance));
     if (window.size() > 0) {
       partsOf(query, sought, relevance).forEach(part -> part.score(window, scores));
     }
@@ -38,7 +39,13 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     }
     relevance.boosts.forEach(boost -> parts.add(new FilterBoost(boost, view, batch, context)));
     relevance.ramps.forEach(ramp -> parts.add(new RampBoost(ramp)));
-    query.also().ifPresent(also -> parts.add((window, scores) -> addPoints(also, window, scores)));
+    Similar.Found found = query.found();
+    if (found != null && found.vector() != null) {
+      parts.add(new CosinePart(query.similar().orElseThrow().field, found.vector()));
+    }
+    query
+        .givenAlso()
+        .ifPresent(also -> parts.add((window, scores) -> addPoints(also, window, scores)));
     return parts;
   }
 

@@ -16,24 +16,28 @@ public final class Scores {
   /** The index of the column that follows the signals'. */
   static final int BOOSTS = SIGNALS.length;
 
-  static final int COLUMNS = BOOSTS + 1;
+  /** In millionths. Only a search with a vector has this last column. */
+  static final int COSINES = BOOSTS + 1;
 
   private final long[] ranks;
-  private final int[][] columns = new int[COLUMNS][];
+  private final int[][] columns;
 
   /** Takes each row's value of the rank field. */
-  Scores(long[] ranks) {
+  Scores(long[] ranks, int columnCount) {
     this.ranks = ranks;
-    for (int i = 0; i < COLUMNS; i++) {
-      columns[i] = new int[ranks.length];
-    }
+    columns = new int[columnCount][];
+    Arrays.setAll(columns, _ -> new int[ranks.length]);
+  }
+
+  static int columnCount(Relevance relevance) {
+    return relevance.similarPoints.isPresent() ? COSINES + 1 : COSINES;
   }
 
   /** Those that the partitions have sent. */
   public static Scores of(List<Score> rows, long[] ranks) {
-    Scores scores = new Scores(ranks);
+    Scores scores = new Scores(ranks, rows.isEmpty() ? COSINES : rows.getFirst().size());
     for (int row = 0; row < ranks.length; row++) {
-      for (int i = 0; i < COLUMNS; i++) {
+      for (int i = 0; i < scores.columns.length; i++) {
         scores.columns[i][row] = rows.get(row).part(i);
       }
     }
@@ -53,9 +57,13 @@ public final class Scores {
     return columns[BOOSTS];
   }
 
+  int[] cosines() {
+    return columns[COSINES];
+  }
+
   public Score row(int row) {
-    int[] parts = new int[COLUMNS];
-    for (int i = 0; i < COLUMNS; i++) {
+    int[] parts = new int[columns.length];
+    for (int i = 0; i < parts.length; i++) {
       parts[i] = columns[i][row];
     }
     return new Score(parts);
@@ -65,14 +73,22 @@ public final class Scores {
   public long[] totals(Relevance relevance) {
     addRanks();
     long[] totals = new long[ranks.length];
-    for (int i = 0; i < COLUMNS; i++) {
+    for (int i = 0; i < COSINES; i++) {
       int weight = weightOf(i, relevance);
       int[] column = columns[i];
       for (int row = 0; row < totals.length; row++) {
         totals[row] += (long) weight * column[row];
       }
     }
+    for (int row = 0; columns.length > COSINES && row < totals.length; row++) {
+      totals[row] += pointsFor(cosines()[row], relevance);
+    }
     return totals;
+  }
+
+  /** Rounded down. */
+  static long pointsFor(int cosine, Relevance relevance) {
+    return Math.floorDiv((long) relevance.similarPoints.orElseThrow() * cosine, ONE);
   }
 
   static int weightOf(int column, Relevance relevance) {

@@ -22,11 +22,7 @@ public record Also(Condition.Ids ids, Map<BytesRef, Integer> points) {
   private static final List<String> MEMBERS = List.of("id", "points");
 
   static Optional<Also> read(RequestBody body, Schema schema) {
-    return body.read("also", Also::pointsById)
-        .filter(points -> !points.isEmpty())
-        .map(
-            points ->
-                new Also(new Condition.Ids(schema.fields().getFirst(), points.keySet()), points));
+    return body.read("also", Also::pointsById).flatMap(points -> of(points, schema));
   }
 
   private static Map<BytesRef, Integer> pointsById(JsonNode list) {
@@ -44,6 +40,20 @@ public record Also(Condition.Ids ids, Map<BytesRef, Integer> points) {
           body.read("points", Relevance::points).orElse(0));
     }
     return points;
+  }
+
+  /** Those that a search names, if any, and the nearest, which get no points for that. */
+  static Optional<Also> with(Optional<Also> given, List<BytesRef> nearest, Schema schema) {
+    Map<BytesRef, Integer> points = new TreeMap<>(given.map(Also::points).orElse(Map.of()));
+    nearest.forEach(id -> points.putIfAbsent(id, 0));
+    return of(points, schema);
+  }
+
+  private static Optional<Also> of(Map<BytesRef, Integer> points, Schema schema) {
+    return points.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Also(new Condition.Ids(schema.fields().getFirst(), points.keySet()), points));
   }
 
   Candidates asCandidates() {

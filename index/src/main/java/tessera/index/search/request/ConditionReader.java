@@ -48,6 +48,10 @@ final class ConditionReader {
       case ID -> new Condition.Ids(field, strings(field, values));
       case KEYWORD, ATTRIBUTES -> new Condition.Keywords(field, strings(field, values));
       case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN -> ranges(field, values);
+      case VECTOR ->
+          throw RequestBody.badField(
+              field.name(),
+              "is a vector, so a filter can only ask whether it exists; search it with similar");
       case POINT ->
           throw RequestBody.badField(
               field.name(),
@@ -66,7 +70,7 @@ final class ConditionReader {
       return new Condition.Keywords(whole, Set.of(Attributes.presence(attribute)));
     }
     return switch (field.type()) {
-      case ID, TEXT, KEYWORD, ATTRIBUTES -> new Condition.Exists(field);
+      case ID, TEXT, KEYWORD, ATTRIBUTES, VECTOR -> new Condition.Exists(field);
       case DECIMAL, INTEGER, TIME, NUMBER, BOOLEAN, POINT ->
           new Condition.Ranges(field, new long[] {Range.ALL.min}, new long[] {Range.ALL.max});
     };

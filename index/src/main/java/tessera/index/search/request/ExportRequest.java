@@ -30,7 +30,7 @@ public final class ExportRequest {
 
   private ExportRequest(RequestBody body, Schema schema) {
     query = new Query(body, schema, body.read("part", Slice::parse).orElse(Slice.WHOLE));
-    fields = body.fields(schema);
+    fields = body.fields(schema).orElseGet(() -> Projection.all(schema));
     fingerprint = query.fingerprint(new Order.ByRank()) + (query.variesByRelease(schema) ? 1 : 0);
   }
 

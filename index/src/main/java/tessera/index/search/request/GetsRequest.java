@@ -28,7 +28,8 @@ public record GetsRequest(List<byte[]> ids, Projection fields) {
         body.read("ids", list -> RequestBody.ids(list, MAX_IDS))
             .orElseThrow(() -> INVALID_REQUEST.because("ids: must be a list of ids"));
     return new GetsRequest(
-        ids.stream().map(id -> id.getBytes(UTF_8)).toList(), body.fields(schema));
+        ids.stream().map(id -> id.getBytes(UTF_8)).toList(),
+        body.fields(schema).orElseGet(() -> Projection.all(schema)));
   }
 
   /** As {@link SearchRequest#isHeavy}. */

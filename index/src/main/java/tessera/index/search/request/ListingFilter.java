@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.listing.Listing;
 import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -161,7 +160,11 @@ public final class ListingFilter {
           field.ordinal(),
           _ ->
               listing != null
-                  && (field.type() == FieldType.ID || !listing.keywords(field).isEmpty()));
+                  && switch (field.type()) {
+                    case ID -> true;
+                    case VECTOR -> listing.vector(field) != null;
+                    default -> !listing.keywords(field).isEmpty();
+                  });
     }
 
     /**

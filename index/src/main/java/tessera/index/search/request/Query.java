@@ -37,6 +37,9 @@ public final class Query {
   private final boolean wordless;
   private final Filter filter;
   private final Slice part;
+  private final Optional<Also> givenAlso;
+  private final Optional<Similar> similar;
+  private final Similar.@Nullable Found found;
   private final Optional<Also> also;
 
   Query(RequestBody body, Schema schema, Slice part) {
@@ -65,8 +68,9 @@ public final class Query {
       words.add(new BytesRef(word));
       terms.add(Term.word(words.getLast()));
     }
-    wordless = words.isEmpty() && !text.isBlank();
-    filter =
+    similar = Similar.read(body, schema);
+    wordless = words.isEmpty() && (!text.isBlank() || seeksNearest());
+    Filter asked =
         new Filter(
             operators.within(
                 body.readOnce("scope", schema, null, scope -> Scopes.read(scope, schema))
@@ -79,12 +83,19 @@ public final class Query {
                     null,
                     entries -> FilterReader.read(entries, schema, Effect.HIDES))
                 .orElse(List.of()));
+    filter = similar.isEmpty() ? asked : similar.get().narrow(asked, schema);
     this.part = part;
-    also = Also.read(body, schema);
+    givenAlso = Also.read(body, schema);
+    found = null;
+    also = givenAlso;
     matchOptions.requireFewEnough(parsed, words.size());
   }
 
   private Query(Query other, Filter filter) {
+    this(other, filter, other.found, other.also);
+  }
+
+  private Query(Query other, Filter filter, Similar.@Nullable Found found, Optional<Also> also) {
     schema = other.schema;
     operators = other.operators;
     typed = other.typed;
@@ -96,7 +107,10 @@ public final class Query {
     wordless = other.wordless;
     this.filter = filter;
     part = other.part;
-    also = other.also;
+    givenAlso = other.givenAlso;
+    similar = other.similar;
+    this.found = found;
+    this.also = also;
   }
 
   /** One with no words. */
@@ -165,7 +179,9 @@ public final class Query {
     return terms;
   }
 
-  /** Whether something was typed that holds no word. That is no request for the whole catalogue. */
+  /**
+   * Whether it has no word, but a vector or other text. That is no request for the whole catalogue.
+   */
   public boolean isWordless() {
     return wordless;
   }
@@ -237,7 +253,7 @@ public final class Query {
   }
 
   /** Just its conditions, with those that its quotes and minus signs make. */
-  Query withoutWords() {
+  public Query withoutWords() {
     return of(filter, schema);
   }
 
@@ -246,8 +262,32 @@ public final class Query {
     return filter.excluded;
   }
 
+  /** With the nearest, once those have been {@link #found}. */
   public Optional<Also> also() {
     return also;
+  }
+
+  /** As it was sent, and so the same in every snapshot. */
+  public Optional<Also> givenAlso() {
+    return givenAlso;
+  }
+
+  public Optional<Similar> similar() {
+    return similar;
+  }
+
+  /** Whether the listings that are nearest to a vector match too. Its filters decide which. */
+  public boolean seeksNearest() {
+    return similar.isPresent() && similar.get().limit > 0;
+  }
+
+  /** What its {@link #similar} has come to in the snapshot; null until that is known. */
+  public Similar.@Nullable Found found() {
+    return found;
+  }
+
+  Query with(Similar.Found inSnapshot) {
+    return new Query(this, filter, inSnapshot, Also.with(givenAlso, inSnapshot.nearest(), schema));
   }
 
   public Slice part() {
@@ -300,7 +340,8 @@ public final class Query {
     if (isScoped()) {
       fingerprint.addConditions(filter.scope());
     }
-    also.ifPresent(further -> further.addTo(fingerprint));
+    givenAlso.ifPresent(further -> further.addTo(fingerprint));
+    similar.ifPresent(vector -> vector.addTo(fingerprint));
     fingerprint.add(part.index());
     fingerprint.add(part.count());
     fingerprint.add(order.code());

@@ -44,6 +44,12 @@ public final class Relevance {
   /** Whether the answer is to have each hit's score and its parts. */
   public final boolean showsScores;
 
+  /** The same but for the nearest, which depend on the snapshot. */
+  private final List<Candidates> askedCandidates = new ArrayList<>(0);
+
+  /** What a cosine of 1 adds, if the search has a {@link Similar}. */
+  public final Optional<Integer> similarPoints;
+
   private final Optional<Integer> window;
   private final Map<Signal, Integer> weights = new EnumMap<>(Signal.class);
 
@@ -52,7 +58,10 @@ public final class Relevance {
     var _ = body.read("boosts", list -> addBoosts(list, query, schema));
     body.read("candidates", list -> Candidates.readAll(list, query, schema))
         .ifPresent(candidates::addAll);
+    askedCandidates.addAll(candidates);
+    query.givenAlso().map(Also::asCandidates).ifPresent(askedCandidates::add);
     query.also().map(Also::asCandidates).ifPresent(candidates::add);
+    similarPoints = query.similar().map(similar -> similar.points);
     showsScores = body.read("scores", RequestBody::flag).orElse(false);
     for (Signal signal : Signal.values()) {
       body.read("weights", given -> readWeight(given, signal))
@@ -126,7 +135,7 @@ public final class Relevance {
       fingerprint.add(boost.points);
     }
     ramps.forEach(ramp -> ramp.addTo(fingerprint));
-    candidates.forEach(list -> list.addTo(fingerprint));
+    askedCandidates.forEach(list -> list.addTo(fingerprint));
   }
 
   /** Adds the types of the fields that decide a listing's score, or whether it gets one. */
@@ -142,7 +151,7 @@ public final class Relevance {
       boost.holders.filter().forEach(meaning::addTypesIn);
       boost.holders.exclude().forEach(meaning::addTypesIn);
     }
-    for (Candidates list : candidates) {
+    for (Candidates list : askedCandidates) {
       meaning.addTypesIn(list.filter());
       meaning.add(SearchRequest.keyTypesOf(list.sort()));
     }

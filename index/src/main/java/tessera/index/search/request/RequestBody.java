@@ -71,9 +71,8 @@ final class RequestBody {
     return new RequestBody(all);
   }
 
-  Projection fields(Schema schema) {
-    return readOnce("fields", schema, null, names -> Projection.of(names(names), schema))
-        .orElseGet(() -> Projection.all(schema));
+  Optional<Projection> fields(Schema schema) {
+    return readOnce("fields", schema, null, names -> Projection.of(names(names), schema));
   }
 
   static String string(JsonNode value) {

@@ -27,6 +27,7 @@ public final class SearchRequest {
           "match",
           "synonyms",
           "also",
+          Similar.MEMBER,
           "scope",
           "filter",
           "exclude",
@@ -117,9 +118,18 @@ public final class SearchRequest {
   /** Whether {@code q} is known to be a listing's id. */
   public final boolean isId;
 
+  private final RequestBody body;
+  private final Schema schema;
+
   SearchRequest(RequestBody body, Schema schema, boolean isId) {
+    this(body, schema, isId, new Query(body, schema, Slice.WHOLE, isId));
+  }
+
+  private SearchRequest(RequestBody body, Schema schema, boolean isId, Query query) {
+    this.body = body;
+    this.schema = schema;
     this.isId = isId;
-    query = new Query(body, schema, Slice.WHOLE, isId);
+    this.query = query;
     idReading = IdReading.of(body, query, schema);
     relevance = Relevance.read(body, query, schema);
     sort =
@@ -136,7 +146,7 @@ public final class SearchRequest {
     keyTypes = schema.analysis().isExtended() ? keyTypesOf(sort) : 0;
     variesByRelease =
         query.variesByRelease(schema) || (relevance.isPresent() && !query.words().isEmpty());
-    fields = body.fields(schema);
+    fields = body.fields(schema).orElseGet(() -> Projection.allButVectors(schema));
     highlight = body.read("highlight", names -> searchedFields(names, schema));
     explain = Explain.read(body, query.operators(), schema);
     suggest = body.read("suggest", value -> RequestBody.integer(value, 0, MAX_SUGGESTIONS));
@@ -174,7 +184,15 @@ public final class SearchRequest {
 
   /** The same, given {@link #isId}. */
   public static SearchRequest parse(JsonNode body, Schema schema, boolean isId) {
-    return new SearchRequest(Preset.spellOut(new RequestBody(body, MEMBERS)), schema, isId);
+    return new SearchRequest(
+        Similar.spellOut(Preset.spellOut(new RequestBody(body, MEMBERS))), schema, isId);
+  }
+
+  /**
+   * This search, given what its {@code similar} comes to in a snapshot. Its cursors are the same.
+   */
+  public SearchRequest with(Similar.Found found) {
+    return new SearchRequest(body, schema, isId, query.with(found));
   }
 
   /**
@@ -198,6 +216,7 @@ public final class SearchRequest {
     return limit > LIGHT_LIMIT
         || offset > LIGHT_OFFSET
         || limit * members.orElse(0) > LIGHT_MEMBERS
+        || query.similar().filter(Similar::isHeavy).isPresent()
         || relevance
             .filter(scoring -> scoring.window(false) + scoring.candidateCount() > LIGHT_WINDOW)
             .isPresent()
@@ -314,6 +333,7 @@ public final class SearchRequest {
     Field field = RequestBody.fieldOrAttribute(RequestBody.string(name), schema);
     if (field.type() == FieldType.TEXT
         || field.type() == FieldType.ID
+        || field.type() == FieldType.VECTOR
         || field.type() == FieldType.POINT) {
       throw RequestBody.badField(field.name(), "has no values that listings share");
     }

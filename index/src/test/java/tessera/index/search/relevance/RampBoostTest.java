@@ -55,6 +55,6 @@ class RampBoostTest {
   }
 
   private static Field fieldOf(FieldType type) {
-    return new Field(0, "value", type, false, false, 0, null);
+    return new Field(0, "value", type, false, false, 0, 0, null);
   }
 }

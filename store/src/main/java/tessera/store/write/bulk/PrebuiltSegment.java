@@ -93,6 +93,7 @@ record PrebuiltSegment(SealedFile file, LiveSegment live, Map<Patches, Integer> 
         return false;
       }
       reader.segment().stored(doc, stored);
+      reader.segment().vectorsOf(doc).applyTo(stored);
       Overlay overlay = Overlay.between(stored.get(), listing.packed(), base.schema());
       if (overlay == null || !(overlay.isEmpty() || allows(doc, overlay))) {
         return false;

@@ -1,0 +1,76 @@
+# Vector search that is a function of the snapshot
+
+## The problem
+
+Shops that retrieve by embeddings needed a second engine, with a second copy of every price and stock change. The usual graphs do not fit a log that ships merges.
+In an earlier spike on 1M titles, Lucene's HNSW took 510 µs a vector to merge, and the merge changed 194 of 1,000 top tens.
+That spike's cells were 4 to 14 times as fast at a recall of 0.95, merged by copying, and gave one answer in any segments. This entry is about making them part of the product.
+
+## The definition
+
+`search.similar` states it, and the oracle's `Similarity` follows it with no segments and no partitions. They share only what a codebook says of one vector: its cells, their levels, and an estimate.
+
+- Both sides are rounded to bytes in the same way, so `id` equals sending that listing's vector, and an export imports as itself.
+- A cosine is an integer product, one correctly rounded root and one division, in millionths. Thousandths, as the other parts have, would be too coarse for a model such as e5, whose cosines lie close together.
+- Lanes only ever sum integers. `VectorColumnTest` pins a checksum of cells, sign codes and estimates.
+
+## Where a vector is kept
+
+| option | verdict |
+| --- | --- |
+| In the stored listing as text, and again in a column | No. Every hit would copy and checksum it, and a flush would carry it twice. |
+| In a column, joined to the listing by each of its readers | No. There are a dozen readers. |
+| **In a column, laid over the stored listing as an overlay is** | Built. `LiveSegment.stored` and `HitWriter` are the two joins, and hits that wait for the disk needed no change. |
+
+On its way through a write, a vector is a binary member that carries its cells and sign codes, with the codebook's fingerprint. So a change of rank or title indexes the listing again without placing it again.
+Two such members are equal if their codes are, so a whole put for the sake of a price is still made in place. Such a put does place its vector first, for nothing, as it analyses its text.
+
+It comes back as integers, not base64. With base64, 384 bytes would read as 96 floats after a re-index to 96 dimensions.
+A get returns it though a hit does not, or a get followed by a put would lose it.
+
+## Where the codebook is kept
+
+| option | verdict |
+| --- | --- |
+| Cells derived on each node | No. A snapshot could not be searched until that was done, and every replica would pay for it. |
+| A member of `Config`, and segments with sections for two codebooks | The least work for a cluster, but it needs its own reports, gates and proofs for takeovers, partitions, backups and followers. |
+| **A member of the schema** | Built. Editions already switch at one seq under all of those. |
+
+The price is that a new codebook rewrites every segment with two editions. `Reindexer` analyses no text for it, but flushes meanwhile do so twice.
+The second price is size. Every checkpoint has the schema, so all codebooks together are held to 3 MB, which is 8,192 cells of 384 dimensions. The coordinators' record and `GET /v1/config` get the schema without them.
+**Past about 4M vectors, cells therefore grow instead of multiplying.** A catalogue of 400M needs the codebook as a file that the configuration names.
+
+## Two levels
+
+A cell's centroid could be a group's plus one of a shared set of residuals, which gives 65,536 cells in 200 KB. We did not try it, and expected poor cells, since residuals of different topics share little.
+Each group has its own cells instead. A listing is compared with all groups and with the cells of six. A query takes the groups in four rings, and mostly opens one.
+
+The spike sorted all cells for each query. Here a ring's range of closeness is cut into 64 levels, and a search takes whole levels. That needs no sort, and gives partitions a small thing to agree on.
+
+## Partitions
+
+The Census answers yes or no, and this question has 256 answers. So `NearestGather` runs before the search and settles the ids, which then act as `also` does. Cursors leave them out of their fingerprint.
+Each partition assumes that the others are like it, and replies with its count at each level. Only those that stopped at a wrong level are asked again. That is one or two more rounds, and a further one for `id`.
+Each partition sends all of its best entries, and not its likely share. With many partitions that is the first thing to cut.
+
+## Figures
+
+See below.
+
+## Training
+
+The primary's `CodebookKeeper` counts, samples and measures through the node's own API. So partitions, pins and shedding needed nothing new, and a sample by the hash of ids is an export's `part`.
+It keeps no state that matters, but for the first recall of a codebook, which a new primary measures afresh. A fall that spans a takeover shows in the metric, and trains nothing.
+
+## What failed
+
+- The keeper first read no sample at all, since it looked for ids at the top of an export's lines. It logged that at debug level. The test of exports had the same mistake, and so compared two empty lists. Both are mended, and a failed training now warns.
+- It first paused for 30 times its work, measuring included. On a busy machine the first recall then took minutes.
+- `members` landed meanwhile, and the oracle gave its listings their vectors. The product, which uses the hits' projection, did not.
+
+## What is left
+
+- The comparison with OpenSearch, the run of 4M listings under 60,000 updates a second, and nDCG on WANDS through the product.
+- The nearest go back to ids, and are looked up again for the matches and for the window. Docs would do within one index.
+- Codebooks as files, and a change of codebook that rewrites only the cells.
+- The tutorial has no real model yet.
