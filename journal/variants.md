@@ -47,6 +47,8 @@ Of those 500 µs, finding the leaders took 208, counting groups 57 and scoring 2
 
 Breaking fewer ties and asking for a smaller second round [won back next to nothing](window-and-scores.md#what-each-change-gained-by-itself).
 
+The first round reads three hits for each leader. Learning that number for each field gave 1.04 on `shop`'s pages by seller and 1.00 on `bazaar`'s by product, which is 0.3% of one workload. The history has it, as `GroupSizes`, and the tree does not.
+
 `bazaar`'s pages with `"distinct": "product"` were then dealt into three classes of 2,000, in one run of one index, with no HTTP and no updates:
 
 | | µs | against the row above |

@@ -14,7 +14,7 @@ import tessera.index.SearchProfile;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Window;
 import tessera.index.search.facet.FacetGroup;
-import tessera.index.search.page.GroupSizes;
+import tessera.index.search.page.GroupWindow;
 import tessera.index.search.page.IndexHits;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.plan.FrequentRanges;
@@ -106,7 +106,7 @@ final class PartitionSearch {
     if (wanted.areScored() && ask.isOpening()) {
       // The window's size depends on what matches, so the gatherer cannot have known it.
       int window = request.relevance.orElseThrow().window(search.matches.mayLackWords());
-      int variants = request.distinct.isEmpty() ? 1 : GroupSizes.USUAL;
+      int variants = request.distinct.isEmpty() ? 1 : GroupWindow.LIKELY_VARIANTS;
       count = Math.max(count, (int) census.share().atMost((long) variants * window));
     }
     List<SortedHit<Hit>> sorted = source.first(count, wanted.skipped(), wanted.after());

@@ -51,7 +51,7 @@ final class DistinctSequence<H extends Ranked> {
    * @param counted it also reads until it has met so many hits from the start
    */
   List<SortedHit<H>> first(int count, @Nullable SearchAfter after, int counted) {
-    round = round > 0 ? round : firstRound(count, after, counted);
+    round = Math.max(round, firstRound(count, after, counted));
     while (!hasEnded && (page.size() < count || hitCount < counted)) {
       if (passedOver > (long) COST_OF_EXCLUSION * shown.count() && shown.count() <= MAX_EXCLUDED) {
         skipped = shown.toSkip();
@@ -93,7 +93,7 @@ final class DistinctSequence<H extends Ranked> {
     return hitCount;
   }
 
-  /** Call it before {@link #first}, if it is known how many hits that is likely to read. */
+  /** Call it before {@link #first}, if it is likely to pass over many hits. */
   void startWith(int hits) {
     round = Math.min(MAX_ROUND, hits);
   }

@@ -12,7 +12,9 @@ import tessera.index.search.request.SearchAfter;
  * so many <i>leaders</i>, which are those that {@code distinct} would leave of it. See
  * journal/variants.md.
  */
-final class GroupWindow<H extends Ranked> {
+public final class GroupWindow<H extends Ranked> {
+  /** A guess at how many hits it reads for each leader. */
+  public static final int LIKELY_VARIANTS = 3;
 
   private final HitSource<H> source;
   private final int size;
@@ -20,22 +22,18 @@ final class GroupWindow<H extends Ranked> {
   private final DistinctSequence<H> distinct;
   private final List<SortedHit<H>> first = new ArrayList<>();
   private List<SortedHit<H>> leaders = List.of();
-  private int reads;
 
   GroupWindow(HitSource<H> source, int size, HeapBudget budget) {
     this.source = source;
     this.size = size;
     shown = new ShownValues(budget);
     distinct = new DistinctSequence<>(this::read, source, shown);
-    distinct.startWith(source.groupSizes().hitsFor(size));
+    distinct.startWith(LIKELY_VARIANTS * size);
   }
 
   /** The first hits. If the source throws, the same call goes on from there. */
   List<SortedHit<H>> first() {
     leaders = distinct.first(size, null, 0);
-    if (leaders.size() == size) {
-      source.groupSizes().learn(reads == 1);
-    }
     return first;
   }
 
@@ -61,7 +59,6 @@ final class GroupWindow<H extends Ranked> {
   private List<SortedHit<H>> read(int count, SkippedValues skipped, @Nullable SearchAfter after) {
     List<SortedHit<H>> read =
         source.first(count, first.size() < size ? SkippedValues.NONE : skipped, after);
-    reads++;
     first.addAll(SortedHit.upTo(size - first.size(), read));
     return read;
   }

@@ -36,11 +36,6 @@ public interface HitSource<H extends Ranked> extends HitSequence<H> {
    */
   List<List<H>> membersOf(List<BytesRef> groups);
 
-  /** For the {@code distinct} field. */
-  default GroupSizes groupSizes() {
-    return new GroupSizes();
-  }
-
   /** Lets the next calls go on from an earlier place, and skip other values. */
   void rewind(SearchAfter place);
 

@@ -146,11 +146,6 @@ public final class IndexHits implements HitSource<Hit> {
   }
 
   @Override
-  public GroupSizes groupSizes() {
-    return GroupSizes.of(view, request.distinct.orElseThrow());
-  }
-
-  @Override
   public void rewind(SearchAfter place) {
     unskipped = matches;
     skippedCount = 0;
