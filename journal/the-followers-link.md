@@ -38,3 +38,24 @@ A follower's own primary must go on vouching for its own group, or a cut link wo
 
 The follower's primary asks the source's where its log ends, every 50 ms and whenever a `fresh` read waits. It uses the answer only once it has copied that far. A token alone would not do: a change of the limits takes no seq, so a fresh read of the configuration would miss it.
 Lag is timed from the question, on the follower's clock, so it includes a whole round trip.
+
+## What the simulator found
+
+`bin/tessera-sim followers` runs two clusters with one crowd of clients and one checker. Each cluster has its own storm, the link has faults of its own, and operators ask either side to promote at any time. The invariants of one history are shared, such as the lag limit and one state for each seq.
+
+**A wrong guess: "a node knows from its log whether its cluster follows."** The first version chose by that whether the group's vouch counts for reads. Of the first 40 seeds, one had a node serve past the lag limit.
+A node of the follower had come back with an empty disk, whose log names no source. It took its own primary's vouch for the whole cluster's, and passed it on. A replica of an old owner that has yet to replay the release would do the same.
+So the vouch itself now says that it is a follower's (`FreshnessProof.ofCopies`), and the log is not asked.
+
+The other failures of those seeds were plain: asks between partitions compared a token's id with the node's cluster id, and `at` called a snapshot that the follower had skipped invalid. It is now `snapshot_expired`.
+
+A seed took about 7 s of a crowded core, so CI runs four for each core.
+
+## The source's addresses
+
+`init --follow` takes HTTP addresses, as every other command does, and asks one of them for the cluster's id, layout and peer addresses. Those go into the follower's record. A node that starts has no others, so the follower's primary writes them again when the source's machines change.
+
+## Not done
+
+- A follower with more partitions than its source pulls the same stream once for each of them. Only with as many or fewer does each byte cross once, and the log of a source of one partition is also pulled for the follower's primary.
+- The source's merges do not wait for the follower, so a large one holds up the stream until its delta has crossed.

@@ -38,6 +38,7 @@ public final class ClusterLink {
   private final Supplier<RoleState> roleState;
   private final LogExporter exporter;
   private final SourceVouches vouches;
+  private final SourceAddresses addresses;
   private final Promoter promoter;
   private final Map<SourceStream, StreamPuller> pullers = new LinkedHashMap<>();
 
@@ -47,6 +48,7 @@ public final class ClusterLink {
     this.roleState = roleState;
     this.exporter = exporter;
     this.vouches = new SourceVouches(context);
+    this.addresses = new SourceAddresses(context);
     this.promoter = new Promoter(context, roleState, this::describe);
   }
 
@@ -132,6 +134,7 @@ public final class ClusterLink {
     context.commonSeq().update();
     if (asksTheSource()) {
       vouches.tick();
+      addresses.tick();
     }
     livePullers().forEach(StreamPuller::tick);
   }

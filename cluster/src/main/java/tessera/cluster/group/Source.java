@@ -21,6 +21,10 @@ public record Source(
     this(clusterId, partitions, peers, null);
   }
 
+  public Source at(List<String> others) {
+    return new Source(clusterId, partitions, others, release);
+  }
+
   public Source after(Lineage released) {
     return new Source(clusterId, partitions, peers, released);
   }

@@ -181,7 +181,10 @@ public final class Cluster {
     return new Source(
         clusterId,
         layout.partitions(),
-        primaryGroup().machines().stream().map(Machine::name).toList());
+        primaryGroup().machines().stream()
+            .filter(each -> each.isUp() || running().isEmpty())
+            .map(Machine::name)
+            .toList());
   }
 
   private void addMachine(GroupId group) {

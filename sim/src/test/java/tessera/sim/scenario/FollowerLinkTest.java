@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -165,6 +166,25 @@ class FollowerLinkTest extends FollowerScenario {
         assertLevel();
       }
     }
+  }
+
+  @Test
+  void afterARestartItFindsASourceThatHasReplacedEveryMachine() {
+    assumeTrue(partitions == 1);
+    startTheFirst(2, 4);
+    startFollower();
+    List<Machine> old = cluster.running();
+    cluster.machines().forEach(Machine::start);
+    cluster.awaitHealthy();
+    for (Machine machine : old) {
+      cluster.await(machine.stop());
+      cluster.runFor(A_WHILE);
+    }
+
+    follower.machines().forEach(Machine::restart);
+
+    saveBatch();
+    assertLevel();
   }
 
   @Test

@@ -1,0 +1,55 @@
+package tessera.cluster.follow;
+
+import tessera.cluster.env.CoordinatorClient;
+import java.time.Duration;
+import tessera.store.id.GroupId;
+import tessera.cluster.env.IntervalTimer;
+import java.util.List;
+import tessera.cluster.env.LocalNode;
+import tessera.cluster.group.Member;
+import tessera.cluster.role.NodeContext;
+import tessera.cluster.group.Source;
+import tessera.cluster.group.Coordinator.Versioned;
+
+/**
+ * On a follower's primary: keeps the source's addresses current in the coordinators' record. A node
+ * that starts has no others, and the source may since have replaced every machine.
+ */
+final class SourceAddresses {
+  private final CoordinatorClient coordination;
+  private final LocalNode self;
+  private final IntervalTimer comparing;
+
+  SourceAddresses(NodeContext context) {
+    this.coordination = context.coordination();
+    this.self = context.self();
+    this.comparing = new IntervalTimer(self, Duration.ofSeconds(5));
+  }
+
+  void tick() {
+    Source known = self.source().recorded().orElse(null);
+    if (known == null || self.source().workingPrimary().isEmpty() || !comparing.isDue()) {
+      return;
+    }
+    List<String> peers =
+        self.source().members(GroupId.primaryOf(known.partitions())).stream()
+            .map(Member::peer)
+            .distinct()
+            .toList();
+    if (!known.peers().containsAll(peers)) {
+      coordination.read(
+          read ->
+              read.filter(found -> known.equals(found.record().source()))
+                  .ifPresent(found -> write(found, known.at(peers))));
+    }
+  }
+
+  private void write(Versioned found, Source moved) {
+    coordination
+        .coordinator()
+        .compareAndSet(
+            found,
+            found.record().following(moved),
+            written -> written.map(Versioned::record).ifPresent(self.source()::learn));
+  }
+}
