@@ -1,15 +1,15 @@
 package tessera.cluster.follow;
 
-import tessera.cluster.env.CoordinatorClient;
 import java.time.Duration;
-import tessera.store.id.GroupId;
-import tessera.cluster.env.IntervalTimer;
 import java.util.List;
+import tessera.cluster.env.CoordinatorClient;
+import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.group.Member;
-import tessera.cluster.role.NodeContext;
-import tessera.cluster.group.Source;
 import tessera.cluster.group.Coordinator.Versioned;
+import tessera.cluster.group.Member;
+import tessera.cluster.group.Source;
+import tessera.cluster.role.NodeContext;
+import tessera.store.id.GroupId;
 
 /**
  * On a follower's primary: keeps the source's addresses current in the coordinators' record. A node

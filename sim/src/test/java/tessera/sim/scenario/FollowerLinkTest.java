@@ -1,9 +1,9 @@
 package tessera.sim.scenario;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.OptionalLong;
