@@ -72,82 +72,83 @@ On 250,000 listings, 1,000 searches made from their titles had the same answers 
 ## Every kind of read
 
 [`every_read.py`](../experiments/every_read.py) sends one read at a time to a standby, with inputs that nothing was tuned to. None was refused.
-Both nodes and the client shared four cores with other work, at a load of 50 and then 200, and the nodes were hardly warm. **So only the differences between rows mean much.**
-The smaller run came before the second outline, the guards and the change to `words`. 16M did not fit our disk.
+Both nodes and the client shared four cores with other work, at a load of 50 and then 75, and the nodes were hardly warm. **So only the differences between rows mean much.**
+The smaller run came before the second outline and all later changes. The larger had them, and the new matching and window too. 16M did not fit our disk.
 
 | ms: median; worst | 40,000 listings | 1M |
 | --- | --- | --- |
-| get | 0.4; 8 | 0.5; 10 |
-| get, absent | 0.4; 8 | 0.5; 9 |
-| 1,000 gets | 4.0; 16 | 8.1; 16 |
-| one word | 1.9; 16 | 3.5; 10 |
-| two words | 2.4; 14 | 4.3; 12 |
-| five words | 3.9; 12 | 6.6; 13 |
-| four unrelated words | 7.9; 19 | 7.9; 25 |
-| 12 unrelated words | 6.1; 20 | 14.7; 36 |
-| 30 unrelated words | 31.3; 54 | 28.7; 53 |
-| a pasted title | 11.8; 36 | 15.6; 117 |
-| a pasted description | 24.3; 58 | 98.1; 212 |
-| 500 words, literal | 37.7; 63 | 53.5; 233 |
-| an id as q | 0.9; 4 | 2.6; 11 |
-| typos | 2.6; 5 | 4.9; 29 |
-| German | 2.2; 12 | 6.8; 35 |
-| Japanese | 2.6; 9 | 8.1; 32 |
-| Russian | 2.3; 6 | 7.8; 29 |
-| a size | 2.7; 12 | 7.4; 22 |
-| one letter typed | 0.9; 4 | 3.2; 20 |
-| a start typed | 1.4; 7 | 7.8; 25 |
-| a word and a letter typed | 1.5; 13 | 3.6; 20 |
-| suggestions | 8.2; 22 | 14.8; 59 |
-| suggestions, 200 hits | 23.1; 156 | 28.4; 153 |
-| phrase | 4.9; 44 | 16.3; 570 |
-| phrase of unrelated words | 3.9; 313 | 61.4; 6451 |
-| phrase of common words | 450.8; 451 | 3572.4; 6720 |
-| phrase with a hyphen | 27.3; 131 | 8.7; 934 |
-| minus | 3.5; 57 | 3.5; 49 |
-| title's words | 3.9; 65 | 7.2; 82 |
-| title's phrase | 1.6; 216 | 6.1; 77 |
-| description's words | 32.4; 213 | 56.5; 196 |
-| words excluded | 3.6; 96 | 3.5; 157 |
-| description absent | 4.1; 42 | 33.0; 271 |
-| highlights | 3.0; 10 | 3.8; 10 |
-| highlights, descriptions | 4.0; 24 | 3.7; 29 |
-| highlights, 200 hits | 19.4; 40 | 12.9; 44 |
-| 200 whole hits | 3.5; 15 | 3.2; 9 |
-| 1,000 whole hits | 7.3; 31 | 7.8; 16 |
-| offset 2,000 | 0.9; 11 | 3.2; 31 |
-| offset 10,000, by price | 4.3; 20 | 38.4; 76 |
-| offset 2,000, distinct | 2.1; 13 | 14.7; 49 |
-| second page | 1.5; 9 | 1.8; 80 |
-| second page, distinct | 1.3; 12 | 2.6; 8 |
-| window of 1,000 | 2.9; 14 | 3.4; 13 |
-| by price | 0.8; 10 | 1.9; 7 |
-| by stock | 0.5; 16 | 1.8; 7 |
-| by time | 0.6; 4 | 1.6; 10 |
-| by three keys | 1.4; 3 | 3.8; 20 |
-| all by three keys | 1.5; 8 | 0.8; 13 |
-| distinct of three values | 1.3; 3 | 4.1; 18 |
-| count of distinct | 2.5; 17 | 10.6; 23 |
-| count of all | 0.7; 5 | 2.3; 13 |
-| facets of all | 6.5; 25 | 16.6; 170 |
-| facet of 1,000 values | 5.8; 16 | 2.9; 8 |
-| facet of 100 ranges | 5.8; 24 | 2.6; 9 |
+| get | 0.4; 8 | 0.4; 6 |
+| get, absent | 0.4; 8 | 0.4; 3 |
+| 1,000 gets | 4.0; 16 | 6.0; 12 |
+| one word | 1.9; 16 | 1.9; 5 |
+| two words | 2.4; 14 | 2.4; 9 |
+| five words | 3.9; 12 | 3.9; 11 |
+| four unrelated words | 7.9; 19 | 3.7; 10 |
+| 12 unrelated words | 6.1; 20 | 6.7; 17 |
+| 30 unrelated words | 31.3; 54 | 15.9; 34 |
+| a pasted title | 11.8; 36 | 9.3; 24 |
+| a pasted description | 24.3; 58 | 13.9; 33 |
+| 500 words, literal | 37.7; 63 | 14.0; 42 |
+| an id as q | 0.9; 4 | 1.3; 4 |
+| typos | 2.6; 5 | 2.9; 9 |
+| German | 2.2; 12 | 3.7; 12 |
+| Japanese | 2.6; 9 | 2.7; 10 |
+| Russian | 2.3; 6 | 3.0; 6 |
+| a size | 2.7; 12 | 3.5; 14 |
+| one letter typed | 0.9; 4 | 1.3; 5 |
+| a start typed | 1.4; 7 | 2.5; 9 |
+| a word and a letter typed | 1.5; 13 | 2.2; 6 |
+| suggestions | 8.2; 22 | 5.5; 15 |
+| suggestions, 200 hits | 23.1; 156 | 20.0; 132 |
+| phrase | 4.9; 44 | 12.8; 574 |
+| phrase of unrelated words | 3.9; 313 | 10.2; 644 |
+| phrase of common words | 450.8; 451 | 3776.4; 5298 |
+| phrase with a hyphen | 27.3; 131 | 18.4; 524 |
+| minus | 3.5; 57 | 3.3; 50 |
+| title's words | 3.9; 65 | 9.4; 52 |
+| title's phrase | 1.6; 216 | 3.6; 143 |
+| description's words | 32.4; 213 | 79.8; 141 |
+| words excluded | 3.6; 96 | 4.1; 4878 |
+| description absent | 4.1; 42 | 14.0; 45 |
+| highlights | 3.0; 10 | 3.3; 12 |
+| highlights, descriptions | 4.0; 24 | 4.2; 8 |
+| highlights, 200 hits | 19.4; 40 | 11.1; 26 |
+| 200 whole hits | 3.5; 15 | 2.9; 8 |
+| 1,000 whole hits | 7.3; 31 | 7.6; 14 |
+| offset 2,000 | 0.9; 11 | 3.1; 6 |
+| offset 10,000, by price | 4.3; 20 | 36.6; 58 |
+| offset 2,000, distinct | 2.1; 13 | 9.7; 22 |
+| second page | 1.5; 9 | 1.6; 6 |
+| second page, distinct | 1.3; 12 | 2.7; 4 |
+| window of 1,000 | 2.9; 14 | 3.5; 26 |
+| by price | 0.8; 10 | 1.8; 8 |
+| by stock | 0.5; 16 | 2.0; 9 |
+| by time | 0.6; 4 | 1.9; 6 |
+| by three keys | 1.4; 3 | 3.4; 11 |
+| all by three keys | 1.5; 8 | 2.2; 4 |
+| distinct of three values | 1.3; 3 | 3.5; 13 |
+| count of distinct | 2.5; 17 | 9.2; 19 |
+| count of all | 0.7; 5 | 2.0; 11 |
+| facets of all | 6.5; 25 | 16.3; 142 |
+| facet of 1,000 values | 5.8; 16 | 2.9; 6 |
+| facet of 100 ranges | 5.8; 24 | 2.6; 4 |
 | 100 brands | 1.6; 9 | 3.3; 9 |
-| 5,000 sellers | 11.4; 16 | 9.7; 17 |
-| 5,000 ids | 10.0; 11 | 17.2; 31 |
-| 5,000 ids excluded | 10.6; 21 | 21.1; 57 |
-| 100 ranges | 1.7; 5 | 2.7; 8 |
-| $or of 100 | 3.8; 10 | 5.5; 14 |
-| also of 1,000 | 18.2; 39 | 23.6; 39 |
-| 100 pinned | 1.8; 3 | 2.7; 7 |
-| candidates | 2.8; 6 | 5.4; 14 |
-| explain 20 | 2.1; 3 | 1.5; 10 |
-| export of a seller | 1.9; 20 | 8.4; 244 |
-| export of two words | 2.8; 48 | 7.2; 133 |
-| export of a 100th | 8.5; 23 | 214.6; 236 |
+| 5,000 sellers | 11.4; 16 | 8.7; 13 |
+| 5,000 ids | 10.0; 11 | 13.9; 17 |
+| 5,000 ids excluded | 10.6; 21 | 16.2; 28 |
+| 100 ranges | 1.7; 5 | 2.5; 5 |
+| $or of 100 | 3.8; 10 | 5.0; 8 |
+| also of 1,000 | 18.2; 39 | 19.8; 40 |
+| 100 pinned | 1.8; 3 | 2.6; 6 |
+| candidates | 2.8; 6 | 5.1; 13 |
+| explain 20 | 2.1; 3 | 2.7; 9 |
+| export of a seller | 1.9; 20 | 7.4; 341 |
+| export of two words | 2.8; 48 | 9.0; 249 |
+| export of a 100th | 8.5; 23 | 219.9; 237 |
 
-Phrases of common words are the one gap of another order. Next come a description's `words` and `exists`, which read stored text too, and then queries of 30 words and more.
-After these runs, `exists` came to unpack one byte of a text, and long queries to give up their runs of words early.
+Conditions that read stored text are the only gaps of another order, and a phrase of common words is the worst. It is **not mended**.
+The worst excluded word was probably one that most matches had, so that each went through the full rules. A plainly written word is now accepted by its outline, which was not timed.
+An earlier run at 1M, on a busier machine, showed `exists` on a text and queries of 500 words. The first now unpacks one byte, and the second give up their runs of words early.
 
 ## What is left
 

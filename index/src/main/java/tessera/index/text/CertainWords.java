@@ -185,6 +185,10 @@ public final class CertainWords {
   }
 
   public boolean areIn(List<Value> values) {
+    PhraseMatcher all = written.getFirst().phrase;
+    if (count > 0 && values.stream().anyMatch(value -> all.isPlainlyIn(value.text()))) {
+      return true;
+    }
     if (!areInAsShown(values)) {
       return false;
     }

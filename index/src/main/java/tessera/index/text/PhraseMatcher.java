@@ -63,6 +63,11 @@ public final class PhraseMatcher {
     return found.compareTo(least) >= 0;
   }
 
+  /** A quick test of any text. If it is true, the phrase is certainly there. */
+  boolean isPlainlyIn(String text) {
+    return Ascii.isShownAsItIs(text) && byOutlines(List.of(text)) == CERTAIN;
+  }
+
   /** See {@link PhraseOutline#in}. */
   private @Nullable Presence byOutlines(List<String> texts) {
     Presence found = ABSENT;
