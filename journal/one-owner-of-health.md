@@ -76,6 +76,8 @@ One partition had five nodes, 80 batches and 300 searches a second; two had thre
 
 The rule for grave cases took the handover from about 7.5 s after the fault to 3.3. A node was back 3.5 to 4.4 s after its fault ended. In its first 3 s its searches' p99 was within a third of the others', so nothing was built to warm it.
 Beside real nodes of 0.5.0, a slow leader of either release handed over to standbys of the other, and none moved when all were slow.
+A primary behind a proxy that added 100 ms each way handed over within 7 s. With 60 ms it stayed, beside standbys that waited for cores.
+Four nodes on three crowded cores, under twelve writers flat out and with 4% of the searches shed or late, had no handover and no takeover in ten minutes.
 
 **Missed.** A starved primary fails `fresh` reads for the 3 s until it is replaced, which is 5% of a minute. Only a vouch that needs no turn of its loop would mend that. A leader that is slow needs about 1 s to answer the writes that it has, so its handover can pass a second.
 
@@ -85,5 +87,5 @@ Beside real nodes of 0.5.0, a slow leader of either release handed over to stand
 - On real processes a starved primary left the rotation and came back twice in 4 s. It made the others lag, so "most are no better off". A starved node now stays out while the others merely struggle.
 - Six seconds for every case let a starved primary fail a third of the `fresh` reads of 24 s, and one with syncs of 500 ms refuse 19% of the writes, since its merges fell behind. Hence the 2 s for grave cases.
 - An eighth of a core for the loop was to tell a busy leader from a starved one. With two clusters overloaded on five crowded cores, it did not: they handed over 8 times in 9 minutes. Turns took 104 to 356 ms on the leaders, and 8 to 29 on their standbys.
-  A wait for a core is multiplied by the length of the queue, so a ratio of turns says nothing once the peers wait too. With the rule for crowded peers there was no handover in 4 minutes of a worse overload, in which the older rule for a silent primary fired 53 times.
+  A wait for a core is multiplied by the length of the queue, so a ratio of turns says nothing once the peers wait too. With the rule for crowded peers there was no handover in 4 minutes of a worse overload, in which silence alone began 53 takeovers.
   The price is that a starved leader stays if its standbys are crowded too.
