@@ -122,6 +122,16 @@ class FollowerIT {
       assertThat(said)
           .containsSubsequence(
               "follows 127.0.0.1", "Copper kettle", "takes the writes", "follows 127.0.0.1");
+      assertThat(
+              Manual.run(
+                  """
+                  tessera secrets create others
+                  ! tessera cluster up --dir north --secrets others --follow 127.0.0.1:7600 2>&1
+                  ! tessera promote --to 127.0.0.1:7500 --secrets secrets --accept-data-loss 2>&1
+                  """,
+                  directory,
+                  Map.of()))
+          .containsSubsequence("cannot follow 127.0.0.1:7600", "nothing was changed");
     } finally {
       Manual.run(
           "tessera cluster down --dir east; tessera cluster down --dir west || true",

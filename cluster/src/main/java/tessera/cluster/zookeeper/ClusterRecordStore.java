@@ -1,5 +1,6 @@
 package tessera.cluster.zookeeper;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -37,6 +38,9 @@ public final class ClusterRecordStore {
 
   /** Comes before the frame in a partitioned cluster, so that no earlier release can read it. */
   private static final byte[] PARTITIONED = "partitioned:".getBytes(US_ASCII);
+
+  /** The same in a follower, which an earlier release would take for a new cluster. */
+  private static final byte[] FOLLOWER = "follower:".getBytes(US_ASCII);
 
   private static final int ANY_VERSION = -1;
   private static final FrameCodec<ClusterRecord> CODEC = new FrameCodec<>(ClusterRecord.class);
@@ -170,13 +174,17 @@ public final class ClusterRecordStore {
 
   private static byte[] encode(ClusterRecord record) {
     byte[] frame = CODEC.encode(record);
-    return record.group().isPartitioned()
-        ? ByteBuffer.allocate(PARTITIONED.length + frame.length).put(PARTITIONED).put(frame).array()
-        : frame;
+    byte[] mark =
+        record.source() != null ? FOLLOWER : record.group().isPartitioned() ? PARTITIONED : new byte[0];
+    return ByteBuffer.allocate(mark.length + frame.length).put(mark).put(frame).array();
   }
 
   private static ClusterRecord decode(byte[] data) {
-    int start = Arrays.mismatch(data, PARTITIONED) == PARTITIONED.length ? PARTITIONED.length : 0;
+    int start =
+        Stream.of(PARTITIONED, FOLLOWER)
+            .filter(mark -> Arrays.mismatch(data, mark) == mark.length)
+            .mapToInt(mark -> mark.length)
+            .sum();
     return CODEC.decode(Arrays.copyOfRange(data, start, data.length));
   }
 }
