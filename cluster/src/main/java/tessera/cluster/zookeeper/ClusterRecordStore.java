@@ -1,6 +1,5 @@
 package tessera.cluster.zookeeper;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
@@ -175,7 +175,9 @@ public final class ClusterRecordStore {
   private static byte[] encode(ClusterRecord record) {
     byte[] frame = CODEC.encode(record);
     byte[] mark =
-        record.source() != null ? FOLLOWER : record.group().isPartitioned() ? PARTITIONED : new byte[0];
+        record.source() != null
+            ? FOLLOWER
+            : record.group().isPartitioned() ? PARTITIONED : new byte[0];
     return ByteBuffer.allocate(mark.length + frame.length).put(mark).put(frame).array();
   }
 
