@@ -1,5 +1,7 @@
 package tessera.cluster.recovery;
 
+import tessera.store.id.Lineage;
+
 import static tessera.cluster.recovery.FoundingGroup.namesOf;
 
 import java.time.Duration;
@@ -158,12 +160,22 @@ public final class NewClusterRecovery {
   }
 
   private boolean needsNoOperator(Map<Member, NodeReport> nodeReports, List<FoundingGroup> groups) {
-    if (self.group().isPartitioned()) {
+    if (hasLostItsSource()) {
+      return false;
+    } else if (self.group().isPartitioned()) {
       return groups.stream().allMatch(FoundingGroup::needsNoOperator);
     }
     return survey.workingPrimary(nodeReports).isPresent()
         || (nodeReports.size() > 1
             && context.weigh(NodeReport.witnesses(nodeReports), nodeReports).suffices());
+  }
+
+  /** A follower that has a state, and has not heard from an owner for longer than reads may lag. */
+  private boolean hasLostItsSource() {
+    return self.follows()
+        && self.store().lineage().role() != Lineage.Role.COPYING
+        && self.source().workingPrimary().isEmpty()
+        && !context.commonSeq().isServing();
   }
 
   private Optional<String> objection(

@@ -1,5 +1,9 @@
 package tessera.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static tessera.sim.cluster.Cluster.sentTo;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,25 +35,32 @@ class FollowerCopyTest extends FollowerScenario {
   }
 
   @Test
-  void aNewClusterOnAFollowersNodesTakesWritesAndHonoursTheOldTokens() {
+  void aFollowerThatHasLostItsSourceCanGoOnAsANewCluster() {
     startBoth();
-    Token token = saveBatch();
+    Token kept = saveBatch();
     assertLevel();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(this::foundOnTheFollower)
+        .withMessageContaining("not waiting");
+    long listings = listings(follower);
+    drop(link.and(sentTo(follower.partition(0).machines().toArray(Machine[]::new))));
+    Token lost = saveBatch();
     cluster.machines().forEach(Machine::kill);
-    follower.leaveFaultModel();
-    follower.machines().forEach(Machine::kill);
-    follower.coordinator().loseAll();
-    List<Machine> left =
-        follower.groups().stream().flatMap(group -> group.machines().stream().skip(1)).toList();
-    boot(left.toArray(Machine[]::new));
-    cluster = follower;
     cluster.runFor(A_WHILE);
+    follower.leaveFaultModel();
 
-    Set<String> names = left.stream().map(Machine::name).collect(Collectors.toSet());
-    cluster.await(left.getFirst().call(node -> node.foundCluster(names, Set.of())));
+    foundOnTheFollower();
 
-    timeToSave(left.getFirst(), W);
-    assertThat(saveBatch().clusterId()).isNotEqualTo(token.clusterId());
-    assertThat(refusalOf(cluster.primary(), after(token))).isEmpty();
+    swap();
+    assertThat(listings(cluster)).isEqualTo(listings);
+    timeToSave(cluster.primary(), W);
+    assertThat(saveBatch().clusterId()).isNotEqualTo(kept.clusterId());
+    assertThat(refusalOf(cluster.primary(), after(kept))).isEmpty();
+    assertThat(refusalOf(cluster.primary(), after(lost))).contains(Code.WRITE_LOST);
+  }
+
+  private void foundOnTheFollower() {
+    Set<String> names = follower.machines().stream().map(Machine::name).collect(Collectors.toSet());
+    follower.await(follower.primary().call(node -> node.foundCluster(names, Set.of())));
   }
 }
