@@ -28,6 +28,7 @@ public final class FollowerSimulation {
           "long cuts of the link",
           "followers that caught up",
           "promotions",
+          "promotions to another layout",
           "runs with a return");
 
   private final World world;
@@ -96,7 +97,7 @@ public final class FollowerSimulation {
       requireAnOwner();
       clients.finish();
       world.coverage().count("followers that caught up");
-      source.withPartner().forEach(each -> new Tidiness(each).require(dice.chance(0.01)));
+      inService().forEach(each -> new Tidiness(each).require(dice.chance(0.01)));
     } else {
       clients.checkUnfinished();
     }
@@ -109,15 +110,20 @@ public final class FollowerSimulation {
         .allMatch(each -> new Recovery(each, dice).needsNoForce());
   }
 
+  private List<Cluster> inService() {
+    return source.withPartner().stream().filter(each -> !each.isRetired()).toList();
+  }
+
   private void requireAnOwner() {
     source.await(
         "exactly one cluster takes writes",
         () ->
-            source.withPartner().stream()
+            inService().stream()
                     .filter(each -> each.primary().store().lineage().takesWrites())
                     .count()
                 == 1);
-    long promotions = source.primary().store().lineage().timeline();
+    long promotions = follower.primary().store().lineage().timeline();
+    world.coverage().add("promotions to another layout", source.isRetired() ? 1 : 0);
     world.coverage().add("promotions", promotions);
     world.coverage().add("runs with a return", promotions > 1 ? 1 : 0);
   }

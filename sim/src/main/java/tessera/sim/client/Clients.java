@@ -117,7 +117,7 @@ public final class Clients {
       cluster.awaitHealthy();
     }
     cluster.withPartner().forEach(Cluster::awaitHealthy);
-    market.machines().stream().filter(Machine::isRunning).forEach(this::exportEverything);
+    cluster.withPartner().stream().filter(each -> !each.isRetired()).flatMap(each -> each.running().stream()).toList().forEach(this::exportEverything);
     Verdict verdict = check();
     if (!verdict.isClean() || !verdict.coverage().endStateCompared()) {
       throw new Violation(

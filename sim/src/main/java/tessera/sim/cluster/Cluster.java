@@ -442,12 +442,25 @@ public final class Cluster {
 
   /** Whether every group {@linkplain SimulatedGroup#isHealthy is healthy}, at the same seq. */
   public boolean isHealthy() {
+    if (isRetired()) {
+      return true;
+    }
     return groups.stream().allMatch(SimulatedGroup::isHealthy)
         && groups.stream()
                 .map(each -> each.leader().store().snapshots().newestSeq())
                 .distinct()
                 .count()
             == 1;
+  }
+
+  /** Whether a follower of another layout has taken over, so that this one serves no more reads. */
+  public boolean isRetired() {
+    return partner != null
+        && clusterId == CLUSTER_ID
+        && partner.layout.partitions() != layout.partitions()
+        && partner.running().stream()
+            .map(machine -> machine.store().lineage())
+            .anyMatch(lineage -> lineage.takesWrites() && lineage.timeline() > 0);
   }
 
   /** Whether a machine that is up belongs to a cluster which another has replaced. */
