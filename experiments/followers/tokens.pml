@@ -18,7 +18,7 @@
 #endif
 
 mtype = {
-  NO_OFFSET, OFFSET_FROM_THE_LAST_WRITE, OFFSET_ONLY_IN_THE_LOG, JUDGES_BY_ITS_OWN_EPOCH,
+  NO_OFFSET, OFFSET_FROM_THE_LAST_WRITE, TAKES_AGAIN_WITHOUT_A_JUMP, JUDGES_BY_ITS_OWN_EPOCH,
   FORCE_KEEPS_THE_ID, RELEASE_CHANGES_THE_ID, INHERITS_EVERY_SEQ, ONLY_THE_SEQ_IS_COMPARED
 };
 hidden byte namesOneHistory, neverWronglyLost, ownerDecides;
@@ -105,8 +105,8 @@ inline cluster(n) {
        od;
        inherited[n] = MIN(inherited[n], seq[n]);
        if
-       :: !RULE(OFFSET_ONLY_IN_THE_LOG) && fenceEpoch[n] > 0 && LAST_WRITE_EPOCH(n) <= fenceEpoch[n] ->
-          offset[n] = fenceEpoch[n] + 1 - ownEpoch[n]
+       :: fenceEpoch[n] > 0 && LAST_WRITE_EPOCH(n) <= fenceEpoch[n] -> /* It takes over again. */
+          offset[n] = (RULE(TAKES_AGAIN_WITHOUT_A_JUMP) -> fenceEpoch[n] : fenceEpoch[n] + 1 - ownEpoch[n])
        :: skip
        fi;
        lastEpoch[n] = EPOCH(n) }

@@ -30,9 +30,6 @@ final class Promoter {
   /** A command that has not been repeated for this long has ended. */
   private static final Duration WANTED = Duration.ofMillis(500);
 
-  /** A follower that is further behind could not drain while the owner holds its writes. */
-  private static final Duration MOST_BEHIND = Duration.ofSeconds(1);
-
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private final NodeContext context;
@@ -185,7 +182,7 @@ final class Promoter {
   }
 
   private boolean isCloseBehind() {
-    return context.commonSeq().lagNanos() < MOST_BEHIND.toNanos();
+    return context.commonSeq().lagNanos() < Promotion.MOST_BEHIND.toNanos();
   }
 
   private Optional<Promotion> promotion() {

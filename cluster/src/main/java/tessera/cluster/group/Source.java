@@ -39,9 +39,9 @@ public record Source(
 
   /** Why a cluster with so many partitions cannot follow it, if it cannot. */
   public Optional<String> objectionToFollowerOf(int own) {
-    return own == partitions
+    return SourceShare.isPossible(own, partitions)
         ? Optional.empty()
         : Optional.of(
-            "a follower must have as many partitions as its source, which has " + partitions);
+            "a follower must have a multiple or a divisor of its source's partitions, which are " + partitions);
   }
 }

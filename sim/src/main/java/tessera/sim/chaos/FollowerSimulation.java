@@ -31,6 +31,8 @@ public final class FollowerSimulation {
           "promotions to another layout",
           "runs with a return");
 
+  private static final List<Integer> PARTITIONS = List.of(1, 1, 1, 1, 2, 2, 2, 4);
+
   private final World world;
   private final Dice dice;
   private final Cluster source;
@@ -42,10 +44,10 @@ public final class FollowerSimulation {
   private FollowerSimulation(World world) {
     this.world = world;
     dice = world.dice().fork();
-    int partitions = dice.chance(0.6) ? 1 : 2;
+    int partitions = dice.pick(PARTITIONS);
     Layout layout = Layout.draw(dice).withPartitions(partitions);
     source = new Cluster(world, layout.withNodes(drawNodes(partitions)));
-    int own = dice.chance(0.7) ? partitions : dice.chance(0.2) ? 4 : 3 - partitions;
+    int own = dice.chance(0.5) ? partitions : dice.pick(PARTITIONS);
     world.coverage().count("followers of %d partitions by %d".formatted(partitions, own));
     follower = source.newFollower(layout.withPartitions(own).withNodes(drawNodes(own)));
     link = Cluster.around(follower.machines().toArray(Machine[]::new));

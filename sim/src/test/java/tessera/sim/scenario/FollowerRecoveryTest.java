@@ -1,5 +1,6 @@
 package tessera.sim.scenario;
 
+import static java.time.Duration.ofSeconds;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,5 +88,18 @@ class FollowerRecoveryTest extends FollowerScenario {
     assertLevel();
     assertHonouredEverywhere(List.of(kept));
     assertThat(refusalOf(follower.primary(), after(lost))).contains(Code.WRITE_LOST);
+  }
+
+  @Test
+  void aLaterPromotionOfAFollowerThatWasForcedMovesNoSeq() {
+    startBoth();
+    forceBackTo(follower, backUp(follower));
+    Token before = saveBatch();
+    assertLevel();
+    cluster.runFor(ofSeconds(2));
+
+    promote();
+
+    assertThat(saveBatch().seq()).isEqualTo(before.seq() + 1);
   }
 }

@@ -9,6 +9,9 @@ import tessera.store.id.Lineage;
  * lineage. Both may be lost, late or repeated.
  */
 public interface Promotion {
+  /** A follower that is further behind could not drain while the owner holds its writes. */
+  Duration MOST_BEHIND = Duration.ofSeconds(1);
+
   /**
    * What a follower says.
    *
@@ -18,7 +21,7 @@ public interface Promotion {
    */
   record Ask(long follower, int partitions, Lineage copied) {}
 
-  /** On a follower: what it has to say, if anything. It wants a fence only if {@code isWanted}. */
+  /** On a follower: what it has to say, if anything. {@code isWanted} says that an operator waits, and that the owner has vouched within {@link #MOST_BEHIND}. */
   Optional<Ask> ask(boolean isWanted);
 
   /** On the owner. */

@@ -49,6 +49,10 @@ public final class PlannedPromotion implements Promotion {
   private long drainingFor;
 
   private long heldSinceNanos;
+  private final long openedNanos;
+
+  /** The last timeline whose owner it has heard at work. No earlier leader can have ended that. */
+  private long unreleasedTimeline = -1;
 
   /** {@code rounds} is null with one partition. */
   public PlannedPromotion(
@@ -64,6 +68,7 @@ public final class PlannedPromotion implements Promotion {
     this.builders = builders;
     this.rounds = rounds;
     this.writer = writer;
+    this.openedNanos = context.jobs().nanos();
   }
 
   @Override
@@ -71,6 +76,9 @@ public final class PlannedPromotion implements Promotion {
     Lineage own = lineage();
     if (own.role() != Lineage.Role.FOLLOWING || !isSettled()) {
       return Optional.empty();
+    }
+    if (isWanted && context.jobs().nanos() - openedNanos > MOST_BEHIND.toNanos()) {
+      unreleasedTimeline = own.timeline();
     }
     boolean asks =
         own.heir() == clusterId
@@ -123,9 +131,10 @@ public final class PlannedPromotion implements Promotion {
         && release.timeline() == own.timeline() + 1
         && release.turn().equals(own.turn())) {
       // In doubt it passes every epoch that an earlier TAKE can have led to, and so seq jumps.
+      boolean isInDoubt = tail.staged().log().following().isInDoubt() && unreleasedTimeline != own.timeline();
       long fenced = tail.staged().tokenEpoch().value();
       long offset =
-          tail.staged().log().following().isInDoubt()
+          isInDoubt
               ? fenced
               : fenced + 1 - tail.nextId().epoch().value();
       turn(
