@@ -1,5 +1,6 @@
 package tessera.acceptance;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +90,30 @@ class FollowerIT {
       switchUnderWrites(driver, source, far);
 
       Audit.readEverything(driver);
+      Verdict verdict = Audit.check(driver, LIMITS, true);
+      assertThat(verdict.violations()).isEmpty();
+      assertThat(verdict.coverage().endStateCompared()).isTrue();
+    }
+  }
+
+  @ParameterizedTest(name = "{0} to {1}")
+  @CsvSource({"1, 2", "2, 1"})
+  void aClusterMovesToAnotherLayoutWhileItServes(int before, int after) throws Exception {
+    try (var source = LocalCluster.create(directory.resolve("a"), before, 1, LIMITS, Security.NONE);
+        var heir = source.newFollower(directory.resolve("b"), 1, "--partitions=" + after);
+        var driver = new Driver(addressesOf(source, heir), Duration.ofSeconds(60))) {
+      List<String> near = driver.nodes().stream().filter(name -> name.startsWith("node")).toList();
+      List<String> far = driver.nodes().stream().filter(name -> name.startsWith("far")).toList();
+      driver.history().add(new History.Fault(driver.nowNanos(), Long.MAX_VALUE));
+      rewrite(driver, near);
+      rewrite(driver, far);
+      Audit.readEverything(driver);
+
+      switchUnderWrites(driver, heir, near);
+      source.down();
+      rewrite(driver, far);
+
+      Audit.readEverything(driver, far);
       Verdict verdict = Audit.check(driver, LIMITS, true);
       assertThat(verdict.violations()).isEmpty();
       assertThat(verdict.coverage().endStateCompared()).isTrue();

@@ -1,6 +1,7 @@
 package tessera.bench.soak;
 
 import java.time.Duration;
+import java.util.List;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.traffic.Driver;
@@ -22,8 +23,12 @@ public final class Audit {
    * have stopped, that gives the checker the end state. Throws if a node does not come to serve.
    */
   public static void readEverything(Driver driver) throws InterruptedException {
+    readEverything(driver, driver.nodes());
+  }
+
+  public static void readEverything(Driver driver, List<String> nodes) throws InterruptedException {
     JsonNode count = Json.object().put("fresh", true).put("count_up_to", "all");
-    for (String node : driver.nodes()) {
+    for (String node : nodes) {
       Await.until(node + " to serve", CATCH_UP_TIMEOUT, () -> driver.search(node, count).isOk());
     }
     JsonNode everything = Json.object().put("fresh", true);
@@ -31,7 +36,7 @@ public final class Audit {
         "a whole export",
         CATCH_UP_TIMEOUT,
         () ->
-            driver.export(Driver.anyOf(driver.nodes()), everything, Driver.Pace.FLAT_OUT).isDone());
+            driver.export(Driver.anyOf(nodes), everything, Driver.Pace.FLAT_OUT).isDone());
   }
 
   /** Checks the driver's history of a cluster with the default schema. */

@@ -1,5 +1,7 @@
 package tessera.cluster.group;
 
+import tessera.store.part.SourceShare;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;

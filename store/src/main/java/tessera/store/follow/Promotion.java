@@ -1,5 +1,7 @@
 package tessera.store.follow;
 
+import java.time.Duration;
+
 import java.util.Optional;
 import tessera.store.id.Lineage;
 
