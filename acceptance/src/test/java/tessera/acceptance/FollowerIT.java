@@ -1,6 +1,5 @@
 package tessera.acceptance;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.bench.cluster.Address;
 import tessera.bench.cluster.Await;
@@ -99,7 +99,8 @@ class FollowerIT {
   @ParameterizedTest(name = "{0} to {1}")
   @CsvSource({"1, 2", "2, 1"})
   void aClusterMovesToAnotherLayoutWhileItServes(int before, int after) throws Exception {
-    try (var source = LocalCluster.create(directory.resolve("a"), before, 1, LIMITS, Security.NONE);
+    try (var source =
+            LocalCluster.create(directory.resolve("a"), before, 1, LIMITS, Security.NONE);
         var heir = source.newFollower(directory.resolve("b"), 1, "--partitions=" + after);
         var driver = new Driver(addressesOf(source, heir), Duration.ofSeconds(60))) {
       List<String> near = driver.nodes().stream().filter(name -> name.startsWith("node")).toList();

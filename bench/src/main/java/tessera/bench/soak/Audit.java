@@ -35,8 +35,7 @@ public final class Audit {
     Await.until(
         "a whole export",
         CATCH_UP_TIMEOUT,
-        () ->
-            driver.export(Driver.anyOf(nodes), everything, Driver.Pace.FLAT_OUT).isDone());
+        () -> driver.export(Driver.anyOf(nodes), everything, Driver.Pace.FLAT_OUT).isDone());
   }
 
   /** Checks the driver's history of a cluster with the default schema. */

@@ -1,12 +1,11 @@
 package tessera.cluster.group;
 
-import tessera.store.part.SourceShare;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.store.id.Lineage;
+import tessera.store.part.SourceShare;
 
 /**
  * The cluster that a follower was made to follow, or that it has handed over to.
@@ -44,6 +43,7 @@ public record Source(
     return SourceShare.isPossible(own, partitions)
         ? Optional.empty()
         : Optional.of(
-            "a follower must have a multiple or a divisor of its source's partitions, which are " + partitions);
+            "a follower must have a multiple or a divisor of its source's partitions, which are "
+                + partitions);
   }
 }

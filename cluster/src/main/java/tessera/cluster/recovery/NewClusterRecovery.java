@@ -1,7 +1,5 @@
 package tessera.cluster.recovery;
 
-import tessera.store.id.Lineage;
-
 import static tessera.cluster.recovery.FoundingGroup.namesOf;
 
 import java.time.Duration;
@@ -32,6 +30,7 @@ import tessera.cluster.status.ClusterSurvey;
 import tessera.index.Refusal.Code;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.log.SeqJump;
 

@@ -112,8 +112,10 @@ public final class LogExporter {
       answer(key, ask.hasImage() ? null : held.backup);
     } else if (ask.hasImage()) {
       decline(from, ask.session());
-    } else if (from.group().partitions() != self.group().partitions() && self.store().misplacedListings() > 0) {
-      // Dividing anew would drop them, or put one id in a partition twice. The node's status says so.
+    } else if (from.group().partitions() != self.group().partitions()
+        && self.store().misplacedListings() > 0) {
+      // Dividing anew would drop them, or put one id in a partition twice. The node's status says
+      // so.
       decline(from, ask.session());
     } else if (canImage(ask.round())) {
       hold(key, ask.round() == null ? OptionalLong.empty() : OptionalLong.of(ask.round()));

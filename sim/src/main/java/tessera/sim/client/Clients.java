@@ -117,7 +117,11 @@ public final class Clients {
       cluster.awaitHealthy();
     }
     cluster.withPartner().forEach(Cluster::awaitHealthy);
-    cluster.withPartner().stream().filter(each -> !each.isRetired()).flatMap(each -> each.running().stream()).toList().forEach(this::exportEverything);
+    cluster.withPartner().stream()
+        .filter(each -> !each.isRetired())
+        .flatMap(each -> each.running().stream())
+        .toList()
+        .forEach(this::exportEverything);
     Verdict verdict = check();
     if (!verdict.isClean() || !verdict.coverage().endStateCompared()) {
       throw new Violation(

@@ -1,19 +1,18 @@
 package tessera.sim.scenario;
 
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static tessera.sim.cluster.Cluster.sentTo;
-import tessera.index.Refusal;
-import tessera.index.Refusal.Code;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static tessera.sim.cluster.Cluster.sentTo;
 
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.index.Refusal;
+import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.store.id.Token;
 

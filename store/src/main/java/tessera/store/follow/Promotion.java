@@ -1,7 +1,6 @@
 package tessera.store.follow;
 
 import java.time.Duration;
-
 import java.util.Optional;
 import tessera.store.id.Lineage;
 
@@ -23,7 +22,10 @@ public interface Promotion {
    */
   record Ask(long follower, int partitions, Lineage copied) {}
 
-  /** On a follower: what it has to say, if anything. {@code isWanted} says that an operator waits, and that the owner has vouched within {@link #MOST_BEHIND}. */
+  /**
+   * On a follower: what it has to say, if anything. {@code isWanted} says that an operator waits,
+   * and that the owner has vouched within {@link #MOST_BEHIND}.
+   */
   Optional<Ask> ask(boolean isWanted);
 
   /** On the owner. */

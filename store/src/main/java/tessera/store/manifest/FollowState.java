@@ -16,8 +16,8 @@ import tessera.store.log.LogRecord;
  *     needs an image.
  * @param fence this group's record of the last fence, in the log of the cluster that was fenced
  * @param beforeTake in an owner, the record of its own before its timeline's first
- * @param isInDoubt whether it has had a forced recovery since it last began to follow. That may have
- *     lost a {@code TAKE}, and writes after it.
+ * @param isInDoubt whether it has had a forced recovery since it last began to follow. That may
+ *     have lost a {@code TAKE}, and writes after it.
  */
 public record FollowState(
     Lineage lineage,
@@ -35,7 +35,13 @@ public record FollowState(
           new FollowState(
               next, List.of(), fence, lineage.follows() ? record.previous() : beforeTake, false);
       case FENCED -> new FollowState(next, List.of(), record.id(), beforeTake, false);
-      case COPYING, RELAYING -> new FollowState(next, List.of(), LogId.START, LogId.START, !lineage.equals(Lineage.FIRST) || next.timeline() > 0);
+      case COPYING, RELAYING ->
+          new FollowState(
+              next,
+              List.of(),
+              LogId.START,
+              LogId.START,
+              !lineage.equals(Lineage.FIRST) || next.timeline() > 0);
       case FOLLOWING ->
           new FollowState(
               next,
@@ -51,7 +57,9 @@ public record FollowState(
     return new FollowState(
         ofOwner.following(Lineage.Role.FOLLOWING, lineage.sourcePartitions()),
         copied,
-        ofOwner.takesWrites() ? fence : record, LogId.START, isInDoubt);
+        ofOwner.takesWrites() ? fence : record,
+        LogId.START,
+        isInDoubt);
   }
 
   FollowState at(List<StreamPosition> positions) {

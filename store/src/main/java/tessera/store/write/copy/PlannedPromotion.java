@@ -131,12 +131,10 @@ public final class PlannedPromotion implements Promotion {
         && release.timeline() == own.timeline() + 1
         && release.turn().equals(own.turn())) {
       // In doubt it passes every epoch that an earlier TAKE can have led to, and so seq jumps.
-      boolean isInDoubt = tail.staged().log().following().isInDoubt() && unreleasedTimeline != own.timeline();
+      boolean isInDoubt =
+          tail.staged().log().following().isInDoubt() && unreleasedTimeline != own.timeline();
       long fenced = tail.staged().tokenEpoch().value();
-      long offset =
-          isInDoubt
-              ? fenced
-              : fenced + 1 - tail.nextId().epoch().value();
+      long offset = isInDoubt ? fenced : fenced + 1 - tail.nextId().epoch().value();
       turn(
           new Lineage(
               Lineage.Role.OPEN, own.historyId(), release.timeline(), offset, tail.nextId(), 0, 0));
