@@ -90,4 +90,25 @@ class PartitionedFollowerTest extends FollowerScenario {
 
     assertThat(ready).as("the follower's word that it is ready").isEmpty();
   }
+
+  @Test
+  void aPartitionCanBeRecoveredThoughARoundWaitsForIt() {
+    startBoth();
+    SimulatedGroup group = follower.partition(1);
+    drop(link.and(sentTo(group.machines().toArray(Machine[]::new))));
+    saveBatch();
+    cluster.runFor(ofMillis(500));
+    Machine lost = group.leader();
+    List<Machine> left = group.machines().stream().filter(node -> !node.equals(lost)).toList();
+    group.machines().forEach(Machine::kill);
+    left.getLast().wipe();
+    cluster.heal();
+    boot(left.toArray(Machine[]::new));
+    cluster.runFor(A_WHILE);
+
+    follower.await(left.getFirst().call(node -> node.forceRecovery(Set.of(lost.name()))));
+
+    lost.start();
+    assertLevel();
+  }
 }

@@ -110,8 +110,8 @@ public final class CheckpointCodec {
 
     Extent inLog(Part part, String logFile, long offset);
 
-    default @Nullable SegmentJournals loadedJournals(Part part) {
-      return null;
+    default StoredSegment open(Part part, Extent place, Schema schema) {
+ return StoredSegment.open(part, place, null, schema);
     }
   }
 
@@ -276,16 +276,16 @@ public final class CheckpointCodec {
   /** The same for an image, which places no part in a log. */
   public static Manifest readImage(
       MemorySegment body, Function<Part, Extent> places, LostParts lostParts) {
-    return readImage(body, places, _ -> null, lostParts);
+    return readImage(body, places, (part, place, schema) -> StoredSegment.open(part, place, null, schema), lostParts);
   }
 
   /** See {@link tessera.store.manifest.ImageReader}. */
   public static Manifest readCopied(
       Extent checkpoint,
       Function<Part, Extent> places,
-      Function<Part, @Nullable SegmentJournals> journals,
+      ImageReader.Opener segments,
       LostParts leftOut) {
-    return readImage(bodyOf(checkpoint), places, journals, leftOut);
+    return readImage(bodyOf(checkpoint), places, segments, leftOut);
   }
 
   /** As {@link #verify}, or throws {@link CorruptDataException}. */
@@ -298,13 +298,13 @@ public final class CheckpointCodec {
   private static Manifest readImage(
       MemorySegment body,
       Function<Part, Extent> places,
-      Function<Part, @Nullable SegmentJournals> journals,
+      ImageReader.Opener segments,
       LostParts lostParts) {
     Locator locator =
         new Locator() {
           @Override
-          public @Nullable SegmentJournals loadedJournals(Part part) {
-            return journals.apply(part);
+          public StoredSegment open(Part part, Extent place, Schema schema) {
+ return segments.open(part, place, schema);
           }
 
           @Override
@@ -405,8 +405,7 @@ public final class CheckpointCodec {
         segments.add(
             readSegment(
                 in,
-                StoredSegment.open(
-                    part, place.get(), locator.loadedJournals(part), head.settings.schema())));
+                locator.open(part, place.get(), head.settings.schema())));
       } else {
         skipChanges(in);
       }

@@ -132,20 +132,10 @@ final class CopyReplay implements ReplayParts {
             .read(
                 places.apply(adopt.checkpoint()),
                 part -> places.apply(fileOf.apply(part)),
-                part -> pristine(own.loadedJournals(fileOf.apply(part))),
+                (part, place, schema) -> StoredSegment.open(share.rename(stream, part), place, pristine(own.loadedJournals(fileOf.apply(part))), schema),
                 new LostParts(part -> !share.takes(stream, part.kind())));
     return image.withSegments(
-        ownShares(image.segments(), stream), ownShares(image.versions(), stream));
-  }
-
-  private List<StoredSegment> ownShares(List<StoredSegment> family, int stream) {
-    return family.stream()
-        .map(
-            each ->
-                new StoredSegment(
-                    share.rename(stream, each.part()), each.extent(), each.live(), each.editions()))
-        .map(this::ownShare)
-        .toList();
+        image.segments().stream().map(this::ownShare).toList(), image.versions().stream().map(this::ownShare).toList());
   }
 
   /** No earlier state stays readable, since the source may have given its writes up. */

@@ -9,16 +9,17 @@ import tessera.store.segment.SegmentJournals;
 /** Opens the state in an image's checkpoint, whose format lies above this package. */
 @FunctionalInterface
 public interface ImageReader {
+  /** Opens one of an image's segments, as it was written. */
+  @FunctionalInterface
+  interface Opener {
+    StoredSegment open(Part part, Extent place, Schema schema);
+  }
+
   /**
    * Throws if it is damaged.
    *
    * @param places where each of its parts is
-   * @param journals those that were loaded when a segment's file arrived, if any were
    * @param leftOut the parts that it is to go without
    */
-  Manifest read(
-      Extent checkpoint,
-      Function<Part, Extent> places,
-      Function<Part, @Nullable SegmentJournals> journals,
-      LostParts leftOut);
+  Manifest read(Extent checkpoint, Function<Part, Extent> places, Opener segments, LostParts leftOut);
 }

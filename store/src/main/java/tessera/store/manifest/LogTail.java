@@ -101,6 +101,10 @@ public final class LogTail {
               ? 0
               : SharedKeys.beforeMillis(manifestLog.committed(), manifestLog.log(), epoch);
       tail.write(new Edit.Lead(jump, sharedBeforeMillis), List.of());
+      if (recorded != null && beginsToFollow) {
+        // Before the configuration, so that no snapshot of a new follower passes for an owner's.
+        tail.write(new Edit.Turn(recorded), List.of());
+      }
       if (!manifestLog.staged().isReadable()) {
         tail.write(new Edit.Configure(initial.raisedTo(Formats.LEAST_WRITTEN)), List.of());
       }
@@ -108,9 +112,6 @@ public final class LogTail {
       if (!config.raisedTo(Formats.LEAST_WRITTEN).equals(config)) {
         // No node that lacks these formats is heeded, so there is none to wait for.
         tail.write(new Edit.Configure(config.raisedTo(Formats.LEAST_WRITTEN)), List.of());
-      }
-      if (recorded != null && beginsToFollow) {
-        tail.write(new Edit.Turn(recorded), List.of());
       }
       List<Long> logged = manifestLog.staged().history().ancestorIds();
       if (!logged.containsAll(ancestors)) {

@@ -40,6 +40,7 @@ public final class OrderingCopier extends Copier {
   private static final int BACKLOG_DIVISOR = 4;
 
   private static final int MOST_RECORDS = 128;
+  private static final Duration SILENT = Duration.ofSeconds(1);
 
   /** Where the follower goes next, and how many of the first stream's records lead there. */
   private record Step(CopyGoal goal, long seq, int records) {}
@@ -169,7 +170,7 @@ public final class OrderingCopier extends Copier {
     if (!votes.stream().allMatch(Vote::prepared)) {
       giveUp(round.step);
     } else if (builders.all().stream()
-        .anyMatch(each -> each.wasReplaced() && each.vote().isEmpty())) {
+        .anyMatch(OrderingCopier::isGone)) {
       withdraw();
     } else if (votes.size() == builders.all().size()) {
       switch (gather(round.step)) {
@@ -178,6 +179,11 @@ public final class OrderingCopier extends Copier {
         case NotYet _ -> {}
       }
     }
+  }
+
+  /** A partition that has lost its builder may need the primary to have no attempt under way. */
+  private static boolean isGone(Builders.Builder builder) {
+    return (builder.wasReplaced() && builder.vote().isEmpty()) || builder.silence().compareTo(SILENT) > 0;
   }
 
   private void giveUp(Step step) {
