@@ -1,6 +1,7 @@
 # A follower cluster and its promotions
 
-*This is a design and its model. None of it is built, and no time or rate in it has been measured.*
+*Following, other layouts and the planned promotion are built. The forced promotion, `DEPOSE`, and relaying of reads are only designed and modelled.
+Building changed the design in places: [the copies](building-the-follower.md) and [the link](the-followers-link.md) say why. "As built" below says how the rules' words map to the code.*
 
 **The problem.** The number of partitions changes only by a restore, and the copy can never catch up. A lost region needs a restore too. One mechanism serves both: a second cluster that follows the first one's physical log, and can be promoted.
 
@@ -13,7 +14,7 @@ A name such as `ANY_READY` is the switch that weakens the rule beside it, in `ex
 ## In short
 
 1. A follower is an ordinary cluster, with its own coordinators, epochs, logs and takeovers. Only its writers differ: they log copies of the source's records.
-2. A copied record waits in an *inbox*, and applies nothing. The follower's primary commits a *cut* at a point that all its groups hold, and only then do they apply up to it. So no log is ever rolled back, and the last cut is always a whole state.
+2. A copied record waits in an *inbox* (as built, a `PREPARE`), and applies nothing. The follower's primary commits a *cut* at a point that all its groups hold, and only then do they apply up to it. So no log is ever rolled back, and the last cut is always a whole state.
 3. In a planned promotion the source alone decides. It logs a `FENCE`, and then a `RELEASE` or a `RESUME`. The follower logs a `TAKE` only when told of the release.
 4. Each change of role is committed in the log, and then written to that cluster's coordinators, before it has any effect outside.
 5. A planned promotion keeps the id that clients see. A forced one takes a new id, as a restore does.
@@ -50,52 +51,46 @@ They need a log format that 0.5.0 lacks, so `init --follow` gets a retryable ref
 
 | record | in | holds |
 | --- | --- | --- |
-| `FOLLOWER` | The source's ordering group | The follower's cluster id, addresses and layout, or its removal. It takes no seq. |
-| `COPY` | Each group of the follower | The stream, the `LogId`s in the source, and as one part either a run of the source's records or an image's checkpoint. Like `PREPARE`, it names its files and applies nothing. |
-| `CUT` | The follower's ordering group, and is delivered as a round is | A point, and the round there |
-| `APPLY` | Each group of the follower | How far to apply in each of its streams. One ends at one of the source's rounds, so every snapshot of the source is one here. |
-| `RESYNC` | As `CUT` | Its number, and the round whose images all groups are to take |
-| `FENCE`, `RESUME` | The owner: empty rounds | For `FENCE`, the follower's cluster id |
-| `RELEASE` | The owner's ordering group | The fence's point, and the next timeline and its owner |
-| `TAKE` | The new owner: an empty round | The timeline, the offset, the history id, the ancestors, and each stream's last `LogId`. It empties the inboxes. |
-| `DEPOSE` | The old region's ordering group | The winner's rank and addresses, and the last seq that it inherited |
+| `COPY` | Each group of the follower: by itself, within a `PREPARE`, or within its primary's `ROUND` | Its position in each stream, and either some of the source's records or an image of each stream (`ADOPT`) |
+| `TURN`, or with partitions an empty round | The cluster whose role changes | Its `Lineage`: role, history id, timeline, offset, the record that last opened or fenced it, and the heir. `FENCE`, `RESUME`, `RELEASE` and `TAKE` are such turns. |
+| `DEPOSE`, not built | The old region's ordering group | The winner's rank and addresses, and the last seq that it inherited |
 
-A follower's rounds (`CUT`, `RESYNC`, `TAKE`) have its own numbers, and go through `RoundLog` and `BuilderLink` unchanged: in order, again after a takeover, and trimmed once all have them. With one partition the group is its own primary, and delivers nothing.
+## As built
+
+The rules and `cuts.pml` speak of an inbox and cuts. The code has the case in which an inbox holds one cut.
+
+| the rules say | the code has |
+| --- | --- |
+| The inbox | A partition's pending `PREPARE`. What lies beyond it is only in the leader's memory, and is pulled again after a takeover. |
+| `Held` | A vote |
+| `CUT`, `APPLY` | A `ROUND` of the follower, and its `PUBLISH`. One may take several of the source's rounds. |
+| `RESYNC` | Such a round, whose `PREPARE`s hold images |
+| `AskFence`, `Ready` | `AskTurn`, with the lineage that the follower has committed |
+| A recorded `TAKE` (rules 18 and 23) | Only a `RELEASE` is recorded. A follower that may have lost a `TAKE` takes over again past all its earlier epochs, and seq jumps. `tokens.pml` has that rule; `promotion.pml` still records the `TAKE`. If the fence is lost too, neither takes writes until `recover --new-cluster`. |
+| Relaying | It passes writes on, and refuses reads. |
+| Each byte crosses once | For equal layouts and joins. Each group of a split pulls from the source by itself. |
+| Rule 9's runs of changed ids | A follower of another layout keeps none, so a feed's position does not carry over. |
 
 ## What is kept where
 
 | place | holds |
 | --- | --- |
-| Each manifest, checkpoint and image | In `LogState`: the timeline, the role, the registered follower, the last cut, the number of the last `RESYNC`, and the inbox. An inbox's files count as needed. |
-| The ordering group's `ClusterRecord` | The last `TAKE`, `RELEASE` or `DEPOSE`, whole and numbered, and the other cluster's addresses. It is written by the roster's compare-and-set, so only in the writer's epoch. |
-| `identity` | As today. A node that hears of a `DEPOSE` also marks it there, and serves nothing even with no primary and no coordinator. |
-| Memory | Reports, streams, pins of images, and the 3 s timer. The command keeps nothing. |
+| Each manifest, checkpoint and image | A `FollowState`: the lineage, the position in each stream, this group's record of the last fence, and where its own timeline began |
+| The ordering group's `ClusterRecord` | The other cluster's addresses, and the last `RELEASE`. It is written by compare-and-set, only in the writer's epoch. |
+| Memory | Streams, what they have brought and is not logged, pins of images, and the 3 s timer. The command keeps nothing. |
 
-Neither cluster ever reads the other's coordinators. Lost coordinators are written again from the log, as today. If both the record and the log's end are lost, only `recover --new-cluster` is left, which takes a new history id.
+Neither cluster ever reads the other's coordinators.
 
 ## Messages
 
-They cross on the peer port, under TLS with a certificate from the source's secrets that allows only these messages. Each names both cluster ids, and its sender's history id and timeline. Any node answers with the leader's address. All may be lost, late or repeated, except as rule 26 says.
-
-| message | from, to | says |
-| --- | --- | --- |
-| `Register` | The follower's primary, the owner's | Log a `FOLLOWER`. A second follower is refused, since only two clusters are modelled. |
-| `PinImages` | The same | Hold all groups' images of one round, as `JointBackups` does |
-| `Pull`, `Records`, `Gone` | A follower's leader, any node of a source's group | Committed records after this `LogId`, or that the log lacks it. Files come through `FileService`. |
-| `Held` | A follower's builder, its own primary | The `RESYNC`'s number, and the newest round committed in all its streams |
-| `Vouch` | The owner's primary, the follower's, on request | The newest token. It feeds the lag limit and `fresh`. |
-| `Forward`, `Settle`, `AskWanted` and their answers | As within a cluster | The same, with changes of the configuration and Kafka's offsets |
-| `AskFence` | The follower's primary, the owner's | The point of the `TAKE` or `RESUME` that it wants ended |
-| `Ready` | The same | The fence's point |
-| `Released` | The old owner's primary, the follower's | The `RELEASE` |
-| `Deposed`, and its answer | The new owner's primary, every known node of the old | Its rank |
+`FollowMessage` lists them, and [the link's entry](the-followers-link.md) explains them. All may be lost, late or repeated, except as rule 26 says. `Deposed`, which the new owner's primary would send to every known node of the old with its rank, is not built.
 
 ## Following
 
 A *stream* is one source group's log, as one follower group copies it. Partition f of F takes the streams of the partitions s of S for which s and f are equal modulo the smaller of S and F. The ordering group takes the ordering group's.
-If the source has one partition, all take its one log. Where several groups need one stream, the lowest pulls it and the others pull from that one, so each byte crosses once. They pull from the source while it is away.
+If the source has one partition, all take its one log. Where several groups need one stream, the lowest was to pull it for the others. That is not built.
 
-1. The source ships only committed records (`SHIPS_UNCOMMITTED`). A follower is in no roster, `MergeGate` or `PinHorizon`. Only its images are pinned, within the usual limits.
+1. The source ships only committed records (`SHIPS_UNCOMMITTED`). A follower is in no roster or `MergeGate`. Its images and live streams are pinned, within the usual limits.
 2. A stream goes on only from a `LogId` that the source's log has (`NO_CHECK_OF_THE_LOG`), and only from a cluster that has recorded the `TAKE` of the timeline that the follower awaits (`COPIES_AN_OLDER_TIMELINE`). So a cut never goes back.
    A source of one partition can lose rounds that its follower already shows. They are shown until an image replaces them, within the lag limit, as on a replica that is cut off. That image's point is after the jump.
 3. A record is applied only up to a cut (`APPLIES_ON_ARRIVAL`). That holds for the ordering group too, whose keys would otherwise answer for batches that a disaster drops (`KEYS_ON_ARRIVAL`).
@@ -113,7 +108,7 @@ A follower never merges, sweeps versions or expires keys: the source's records n
 
 - A split keeps the whole of its source's segments, even one with no listing of its own, since a merge's delta is made from them. So it needs the source partition's disk until it is promoted and merges.
 - Removals and patches of others' listings are skipped. Versions are divided as listings are. A join takes the shared rows, which remember deleted filters, from its first stream only.
-- `PartId` is unique only within a group, so it gains an *origin*, which is empty for the group's own parts. A copy fills in the source's group, and empties its own. No segment's bytes change, and going back needs no copy.
+- `PartId` is unique only within a group, so a join gives each stream's parts a range of numbers. No segment's bytes change.
 - A source with misplaced listings is refused another layout, as its backups are.
 
 ## A planned promotion
@@ -162,7 +157,7 @@ Clients and the Kafka sink meet another cluster id, as after a restore, and the 
 ## Tokens
 
 22. A planned promotion keeps the history id (`RELEASE_CHANGES_THE_ID`). `TAKE` sets the offset so that the token epoch is one more than the fence's (`NO_OFFSET`). The last write's would not do, since a later epoch may have issued tokens and lost them (`OFFSET_FROM_THE_LAST_WRITE`).
-23. The offset is recorded before any write, so a forced recovery that loses the `TAKE` does not issue its epochs again (`OFFSET_ONLY_IN_THE_LOG`). Such a `TAKE` is logged again with a jump, and inherits only what that log still has.
+23. A follower that has had a forced recovery may have lost a `TAKE`. Unless it has since heard the owner at work, it takes over with the fence's whole epoch as its offset, and so issues no epoch again (`TAKES_AGAIN_WITHOUT_A_JUMP`).
 24. A node judges a token by its history's last token epoch, and never by its own log's epoch (`JUDGES_BY_ITS_OWN_EPOCH`), as `SnapshotRegistry.reached` does today in an ordering group. It still compares the epoch at the token's seq (`ONLY_THE_SEQ_IS_COMPARED`).
 
 A feed's position is a token, and its runs of ids are parts in the log, so it is good wherever the token is. Pins are each cluster's own, so `at` works on the other cluster only while that keeps the snapshot. Served time is copied, so keys age as they would have.
@@ -225,7 +220,7 @@ The searches in the tables, with Spin 6.5.2, were exhaustive within their bounds
 | 4 to 2 | 3 | 1 | 16,581,939 (long) |
 
 `requests.pml` has 112,092 states with two tries and two fences, and 1,891,429 with three of each.
-`tokens.pml` has 90,705 with three writes, three new epochs and two promotions, and 4,116,186 with one more of each.
+`tokens.pml` has 101,662 with three writes, three new epochs and two promotions. With one more of each it had 4,116,186, before rule 23 changed.
 
 One further search was **not** exhaustive: 1 to 1, with two writes, two commands and two faults. It filled 9 GB at 32,679,022 states, with no error so far.
 
@@ -279,28 +274,12 @@ All were weighed on paper.
 | Each group catches up by an image of its own | Rule 8. |
 | A limit on hops for forwarded writes | Writes would circle between steps 3 and 4, and a refusal would no longer show that nothing was taken. |
 
-## Building it
+## What is left to build
 
-Each piece lands alone, with its rules as weakenings in the simulator. `promote` refuses each kind until its row has landed.
+- **The forced promotion** (rules 19 to 21 and 30). A follower is whole at its last round, so its `TAKE` needs no poll: it is a turn with a new history id, an ancestor and a jump. Deposing the old region is the larger part. Until then `recover --new-cluster` is accepted on a follower that has lost its source. It gives the same state and tokens, but deposes nobody.
+- **Relaying of reads** by an old cluster of another layout, and the feed's positions across layouts.
+- **One crossing for a split,** and hashing a merged segment's ids off the loop. Today each node of a split does that as it applies the merge.
+- **An image reuses nothing in memory.** It opens every segment anew on the loop, even one that the follower had.
+- **A forced recovery of a follower's partition** rests on the ordinary rules between groups, and has one scenario.
 
-| order | engineer | piece | changes | rules |
-| --- | --- | --- | --- | --- |
-| 1 | 1 | History id apart from cluster id, token epochs, and the timeline in the state. Nothing behaves differently yet. | `LogState`, `EpochHistory`, `Round`, `Token`'s users, `SnapshotRegistry`, `CheckpointCodec`, the server's header | 24 |
-| 1 | 2 | The inbox, on one store with equal layouts | `Edit`, `EditCodec`, `PartId`, `Replay`, `RetainedParts`, `Maintenance`; new `store.follow` with `Inbox` and `CopyReplay` | 3, 6 |
-| 1 | 3 | The link: its certificate, `Register`, `Pull` and `PinImages` | `MemberTrust`, `AddresseeCheck`, `MessageRouter`, `FileService`, `JointBackups`; new `FollowMessage`, and `cluster.follow` with `LogExporter` | 1 |
-| 1 | 4 | Two clusters in the simulator, with the models' properties as invariants, and one recorded history across both | `sim`, beside `OneOrderOfRounds`; `verify` | |
-| 2 | 2 | A follower's writers and cuts | New `FollowerWriter`, a third `LogWriter`, and `Cutter`; `RoundLog`, `BuilderLink`, `PartitionReport`, `GroupAgreement` | 4, 5, 7 |
-| 2 | 3 | `init --follow`, streams, images, status and metrics | `InitCommand`, `ClusterRecord`, `BlobFetcher`, `StatusCollector`; new `StreamPuller` | 2, 8 |
-| 2 | 1 | Reads and forwarded requests. **A follower is now usable.** | `VouchLink`, `LatestTokenQueries`, `CommonSeq`, `WriteForwarder`, `WriteRelay`, `WriteAdmission` | 25 to 29 |
-| 3 | 1 | **Planned promotion**, and going back | New `Promotion`, `Fence` and `RoleRecorder`; `Primary`, `EpochWriter`, `RoundRunner`, `KeySettlements`, `PartitionWriter`, `MergeScheduler`, `ClusterRecordStore`, `ForcedRecovery` | 10 to 18, 22, 23 |
-| 3 | 2 | **Other layouts** | `CopyReplay`, which shares `Repartition`'s division; `ForeignIds` | 9 |
-| 4 | 3 | **Forced promotion**, and relaying | New `Deposer`; `KeyLosses`, `IdentityFile`, `Inactive` | 19 to 21, 30 |
-| 4 | 4 | Real processes at 4M listings behind 70 ms, the lag and the source's rates, and the manual's page | `acceptance`, `bench` | |
-
-Engineer 2 owns `Edit`, `EditCodec` and `Replay`, and lands all the records' formats first. A promotion between different layouts needs both pieces of the third row, and its own seeds.
-
-**Measure these first,** since they may change the design.
-
-- A large merge stops its stream until the file has crossed, and the source does not wait. Fetching it as soon as it is announced may not keep the lag under 2 s.
-- A split hashes every id of every segment, merged ones too. That must be done off the loop, when the file arrives.
-- A follower commits twice for each cut, besides its copies, and during a `RESYNC` it needs room for two states.
+**To measure.** A large merge stops its stream until the file has crossed and has reached the follower's standbys, and the source does not wait.

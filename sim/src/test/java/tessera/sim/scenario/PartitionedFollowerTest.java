@@ -1,5 +1,8 @@
 package tessera.sim.scenario;
 
+import tessera.sim.cluster.SimulatedGroup;
+import java.util.Set;
+
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

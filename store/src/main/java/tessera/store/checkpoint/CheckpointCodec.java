@@ -1,5 +1,8 @@
 package tessera.store.checkpoint;
 
+import tessera.index.schema.Schema;
+import tessera.store.manifest.ImageReader;
+
 import static tessera.store.checkpoint.PartPlaces.readPlace;
 import static tessera.store.checkpoint.PartPlaces.writePlaced;
 

@@ -1,5 +1,8 @@
 package tessera.store.manifest;
 
+import tessera.store.segment.StoredSegment;
+import tessera.index.schema.Schema;
+
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.store.file.Extent;

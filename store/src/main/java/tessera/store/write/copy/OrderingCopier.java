@@ -1,5 +1,7 @@
 package tessera.store.write.copy;
 
+import java.time.Duration;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
