@@ -1,8 +1,5 @@
 package tessera.sim.scenario;
 
-import tessera.sim.cluster.SimulatedGroup;
-import java.util.Set;
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,7 @@ import static tessera.sim.cluster.Cluster.carrying;
 import static tessera.sim.cluster.Cluster.sentTo;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.FileMessage;
@@ -17,6 +15,7 @@ import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.RoundMessage;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.SimulatedNetwork.Packet;
 
 /** All of a follower's groups go from one whole state of the source to the next. */

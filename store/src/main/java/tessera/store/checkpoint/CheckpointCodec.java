@@ -1,8 +1,5 @@
 package tessera.store.checkpoint;
 
-import tessera.index.schema.Schema;
-import tessera.store.manifest.ImageReader;
-
 import static tessera.store.checkpoint.PartPlaces.readPlace;
 import static tessera.store.checkpoint.PartPlaces.writePlaced;
 
@@ -26,6 +23,7 @@ import org.apache.lucene.store.OutputStreamDataOutput;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.BackgroundWork;
 import tessera.index.io.CorruptDataException;
+import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchSet;
@@ -46,6 +44,7 @@ import tessera.store.log.HistoryCodec;
 import tessera.store.log.SeqJump;
 import tessera.store.manifest.EpochHistory;
 import tessera.store.manifest.FollowState;
+import tessera.store.manifest.ImageReader;
 import tessera.store.manifest.IndexState;
 import tessera.store.manifest.LogState;
 import tessera.store.manifest.LostParts;
@@ -55,7 +54,6 @@ import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
 import tessera.store.part.UnopenedPart;
-import tessera.store.segment.SegmentJournals;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -114,7 +112,7 @@ public final class CheckpointCodec {
     Extent inLog(Part part, String logFile, long offset);
 
     default StoredSegment open(Part part, Extent place, Schema schema) {
- return StoredSegment.open(part, place, null, schema);
+      return StoredSegment.open(part, place, null, schema);
     }
   }
 
@@ -279,7 +277,11 @@ public final class CheckpointCodec {
   /** The same for an image, which places no part in a log. */
   public static Manifest readImage(
       MemorySegment body, Function<Part, Extent> places, LostParts lostParts) {
-    return readImage(body, places, (part, place, schema) -> StoredSegment.open(part, place, null, schema), lostParts);
+    return readImage(
+        body,
+        places,
+        (part, place, schema) -> StoredSegment.open(part, place, null, schema),
+        lostParts);
   }
 
   /** See {@link tessera.store.manifest.ImageReader}. */
@@ -307,7 +309,7 @@ public final class CheckpointCodec {
         new Locator() {
           @Override
           public StoredSegment open(Part part, Extent place, Schema schema) {
- return segments.open(part, place, schema);
+            return segments.open(part, place, schema);
           }
 
           @Override
@@ -405,10 +407,7 @@ public final class CheckpointCodec {
       Part part = Part.read(in);
       Optional<Extent> place = readPlace(in, part, locator, lostParts);
       if (place.isPresent()) {
-        segments.add(
-            readSegment(
-                in,
-                locator.open(part, place.get(), head.settings.schema())));
+        segments.add(readSegment(in, locator.open(part, place.get(), head.settings.schema())));
       } else {
         skipChanges(in);
       }

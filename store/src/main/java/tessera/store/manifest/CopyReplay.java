@@ -132,10 +132,16 @@ final class CopyReplay implements ReplayParts {
             .read(
                 places.apply(adopt.checkpoint()),
                 part -> places.apply(fileOf.apply(part)),
-                (part, place, schema) -> StoredSegment.open(share.rename(stream, part), place, pristine(own.loadedJournals(fileOf.apply(part))), schema),
+                (part, place, schema) ->
+                    StoredSegment.open(
+                        share.rename(stream, part),
+                        place,
+                        pristine(own.loadedJournals(fileOf.apply(part))),
+                        schema),
                 new LostParts(part -> !share.takes(stream, part.kind())));
     return image.withSegments(
-        image.segments().stream().map(this::ownShare).toList(), image.versions().stream().map(this::ownShare).toList());
+        image.segments().stream().map(this::ownShare).toList(),
+        image.versions().stream().map(this::ownShare).toList());
   }
 
   /** No earlier state stays readable, since the source may have given its writes up. */

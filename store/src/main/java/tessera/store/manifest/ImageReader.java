@@ -1,13 +1,10 @@
 package tessera.store.manifest;
 
-import tessera.store.segment.StoredSegment;
-import tessera.index.schema.Schema;
-
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Schema;
 import tessera.store.file.Extent;
 import tessera.store.part.Part;
-import tessera.store.segment.SegmentJournals;
+import tessera.store.segment.StoredSegment;
 
 /** Opens the state in an image's checkpoint, whose format lies above this package. */
 @FunctionalInterface
@@ -24,5 +21,6 @@ public interface ImageReader {
    * @param places where each of its parts is
    * @param leftOut the parts that it is to go without
    */
-  Manifest read(Extent checkpoint, Function<Part, Extent> places, Opener segments, LostParts leftOut);
+  Manifest read(
+      Extent checkpoint, Function<Part, Extent> places, Opener segments, LostParts leftOut);
 }

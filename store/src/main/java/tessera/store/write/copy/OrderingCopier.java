@@ -1,7 +1,6 @@
 package tessera.store.write.copy;
 
 import java.time.Duration;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -171,8 +170,7 @@ public final class OrderingCopier extends Copier {
     List<Vote> votes = builders.all().stream().flatMap(each -> each.vote().stream()).toList();
     if (!votes.stream().allMatch(Vote::prepared)) {
       giveUp(round.step);
-    } else if (builders.all().stream()
-        .anyMatch(OrderingCopier::isGone)) {
+    } else if (builders.all().stream().anyMatch(OrderingCopier::isGone)) {
       withdraw();
     } else if (votes.size() == builders.all().size()) {
       switch (gather(round.step)) {
@@ -185,7 +183,8 @@ public final class OrderingCopier extends Copier {
 
   /** A partition that has lost its builder may need the primary to have no attempt under way. */
   private static boolean isGone(Builders.Builder builder) {
-    return (builder.wasReplaced() && builder.vote().isEmpty()) || builder.silence().compareTo(SILENT) > 0;
+    return (builder.wasReplaced() && builder.vote().isEmpty())
+        || builder.silence().compareTo(SILENT) > 0;
   }
 
   private void giveUp(Step step) {
