@@ -66,6 +66,8 @@ It keeps no state that matters, but for the first recall of a codebook, which a 
 
 - The keeper first read no sample at all, since it looked for ids at the top of an export's lines. It logged that at debug level. The test of exports had the same mistake, and so compared two empty lists. Both are mended, and a failed training now warns.
 - It first paused for 30 times its work, measuring included. On a busy machine the first recall then took minutes.
+- Vectors were first compared by their codes wherever two members are. An overlay's numbers are members too, and may start with a vector's mark. So a merge could throw when a price went from 2.65 to 3.00, under any schema.
+  Only the simulator found it, at seed 36, and no release had it. Only a listing's values are compared so now.
 - `members` landed meanwhile, and the oracle gave its listings their vectors. The product, which uses the hits' projection, did not.
 
 ## What is left

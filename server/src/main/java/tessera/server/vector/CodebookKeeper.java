@@ -60,7 +60,7 @@ public final class CodebookKeeper implements AutoCloseable {
   /** What is known of a field under one codebook. */
   private static final class Watch {
     final @Nullable Codebook codebook;
-    final RecallMeter meter = new RecallMeter();
+    final RecallMeter meter = new RecallMeter(Duration.ofHours(1));
     long vectors;
     long retryNanos = FIRST_RETRY_NANOS;
     long notBeforeNanos = System.nanoTime();
@@ -237,9 +237,10 @@ public final class CodebookKeeper implements AutoCloseable {
     }
   }
 
+  /** A follower copies its source's codebooks. */
   private boolean isPrimary() throws ExecutionException, InterruptedException {
     NodeStatus status = service.status().get();
-    return status.role() == Role.PRIMARY && status.group().ordersWrites();
+    return status.role() == Role.PRIMARY && status.group().ordersWrites() && status.following() == null;
   }
 
   private synchronized VectorReads.Client client() throws IOException {

@@ -15,18 +15,22 @@ final class RecallMeter {
   private static final int NEAREST = 10;
   private static final int PROBES = 100;
   private static final long STRETCH_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long REPEAT_NANOS = Duration.ofHours(1).toNanos();
 
   // A codebook is stale once its recall is under this, and has fallen by more than chance explains.
   private static final double GOOD = 0.9;
   private static final double FALL = 0.05;
 
+  private final Duration interval;
   private final Deque<String> probes = new ArrayDeque<>();
   private long dueNanos = System.nanoTime();
   private int found;
   private int sought;
   private OptionalDouble first = OptionalDouble.empty();
   private OptionalDouble latest = OptionalDouble.empty();
+
+  RecallMeter(Duration interval) {
+    this.interval = interval;
+  }
 
   void measureSome(VectorReads reads, long vectors) throws IOException {
     long startNanos = System.nanoTime();
@@ -36,7 +40,7 @@ final class RecallMeter {
       for (int i = 0; i < count; i++) {
         probes.add(ids.get(i * ids.size() / count));
       }
-      dueNanos = startNanos + REPEAT_NANOS;
+      dueNanos = startNanos + interval.toNanos();
       found = 0;
       sought = 0;
     }

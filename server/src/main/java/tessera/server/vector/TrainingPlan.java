@@ -20,23 +20,28 @@ record TrainingPlan(Schema schema, Field field, long vectors) {
 
   int cells() {
     int most = Math.min(MOST_CELLS, MOST_BYTES / schema.vectorFields().size() / field.dimensions());
-    long wanted = Math.min(CELLS_PER_ROOT * Math.round(Math.sqrt((double) vectors)), most);
-    return Math.clamp(wanted, 2, Math.max(2, mostSamples() / CELLS_PER_ROOT));
+    return Math.clamp(Math.min(wantedCells(), most), 2, Math.max(2, mostSamples() / CELLS_PER_ROOT));
   }
 
   int samples() {
     return Math.min(SAMPLES_PER_CELL * cells(), mostSamples());
   }
 
-  /** The cells double each time that the vectors have grown fourfold. */
+  /** The cells double each time that the vectors have grown fourfold, while there is room. */
   boolean isDue() {
     Codebook present = schema.codebook(field);
-    return present == null ? vectors >= FIRST_DUE : cells() >= 2 * present.cellCount();
+    return present == null
+        ? vectors >= FIRST_DUE
+        : wantedCells() >= 2L * present.cellCount() && cells() > 1.4 * present.cellCount();
   }
 
   /** Whether it is due even for a sixteenth of them, so that it cannot wait for a load to end. */
   boolean isOverdue() {
     return new TrainingPlan(schema, field, vectors / 16).isDue();
+  }
+
+  private long wantedCells() {
+    return CELLS_PER_ROOT * Math.round(Math.sqrt((double) vectors));
   }
 
   private int mostSamples() {

@@ -38,6 +38,11 @@ final class Estimator {
     addRow(segment, doc, cell, ~entry);
   }
 
+  /** For a row among neighbours, which the processor fetches ahead by itself. */
+  void estimateNow(int segment, int doc, int cell, int row) {
+    best.offer(lists.get(segment).estimate(order, row, cell), segment, doc);
+  }
+
   void addRow(int segment, int doc, int cell, int row) {
     segments[count] = segment;
     listsOf[count] = lists.get(segment);

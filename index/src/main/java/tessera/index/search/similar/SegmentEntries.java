@@ -28,6 +28,9 @@ final class SegmentEntries {
   /** Bounds the heap that a search takes. */
   private static final int MOST_LISTED = 1 << 16;
 
+  /** So many rows of a cell, if they are a third of it, are read in sequence. */
+  private static final int LEAST_DENSE = 16;
+
   private static final int END = -1;
 
   private final Plan plan;
@@ -109,12 +112,17 @@ final class SegmentEntries {
   private int visitRows(int cell, int firstRow, int count, @Nullable Estimator taker) {
     lists.readDocs(firstRow, spare, count);
     int kept = keepPassing(count);
+    boolean isDense = kept >= LEAST_DENSE && 3 * kept > count;
     for (int i = 0, at = 0; taker != null && i < kept; i++, at++) {
       int doc = batch.docs[i];
       while (spare[at] != doc) {
         at++;
       }
-      taker.addRow(index, doc, cell, firstRow + at);
+      if (isDense) {
+        taker.estimateNow(index, doc, cell, firstRow + at);
+      } else {
+        taker.addRow(index, doc, cell, firstRow + at);
+      }
     }
     if (count == DocBatch.CAPACITY) {
       context.check();
