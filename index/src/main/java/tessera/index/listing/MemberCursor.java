@@ -90,10 +90,12 @@ final class MemberCursor {
 
   boolean hasSameValueAs(MemberCursor other) {
     return Arrays.equals(
-            bytes, valueOffset, position, other.bytes, other.valueOffset, other.position);
+        bytes, valueOffset, position, other.bytes, other.valueOffset, other.position);
   }
 
-  /** The same, wherever a vector is placed. Not for an overlay's numbers, which may be any bytes. */
+  /**
+   * The same, wherever a vector is placed. Not for an overlay's numbers, which may be any bytes.
+   */
   boolean hasSameListingValueAs(MemberCursor other) {
     return hasSameValueAs(other)
         || (isVector() && other.isVector() && vector().hasSameCodeAs(other.vector()));

@@ -59,7 +59,9 @@ final class MemberJoin {
         if (replaces) {
           join.old.appendRemovalTo(to);
         }
-      } else if (join.inOld ? !join.change.hasSameListingValueAs(join.old) : join.change.valueLength > 0) {
+      } else if (join.inOld
+          ? !join.change.hasSameListingValueAs(join.old)
+          : join.change.valueLength > 0) {
         join.change.appendTo(to);
       }
     }

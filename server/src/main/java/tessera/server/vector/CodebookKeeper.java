@@ -240,7 +240,9 @@ public final class CodebookKeeper implements AutoCloseable {
   /** A follower copies its source's codebooks. */
   private boolean isPrimary() throws ExecutionException, InterruptedException {
     NodeStatus status = service.status().get();
-    return status.role() == Role.PRIMARY && status.group().ordersWrites() && status.following() == null;
+    return status.role() == Role.PRIMARY
+        && status.group().ordersWrites()
+        && status.following() == null;
   }
 
   private synchronized VectorReads.Client client() throws IOException {

@@ -20,7 +20,8 @@ record TrainingPlan(Schema schema, Field field, long vectors) {
 
   int cells() {
     int most = Math.min(MOST_CELLS, MOST_BYTES / schema.vectorFields().size() / field.dimensions());
-    return Math.clamp(Math.min(wantedCells(), most), 2, Math.max(2, mostSamples() / CELLS_PER_ROOT));
+    return Math.clamp(
+        Math.min(wantedCells(), most), 2, Math.max(2, mostSamples() / CELLS_PER_ROOT));
   }
 
   int samples() {
