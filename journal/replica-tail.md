@@ -112,3 +112,47 @@ Two clusters of 400,000 listings ran side by side on the same cores, each under 
 
 Parsing and the loop grew as much as flushes and merges did, so part of that 8% is the difference between two processes. The new sections' own methods have under 3% of the profile.
 A merge's recipe may take 3/128 of the heap, which by arithmetic covers 6M listings at 4 GiB. The rest of a larger merge is sent whole, as before.
+
+On a quiet machine with six cores for the primary, and the feed of changes on as well, the top rate was 154, 204 and 175 thousand a second against 0.5.0's 194, 166 and 229. That is a median of 10% less, within runs that differ by 30%.
+**In the four seconds from six after the first load, the acknowledgement's p99 was 154, 177 and 330 ms against 73, 88 and 83,** and twice the bytes were shipped. The extra 110 MB are the size of one of the load's last merges, and ten more segments would be its inputs.
+So we think that those merges, a sixth larger, end a second or two later. That was not shown.
+
+The primary's profile under `market` is flat. The column of headlines, the table of terms and the runs of ids have 0.7% each. Leaving the column out of small segments would save some of the log's bytes, and make every search that scores one read stored text, so it was not done.
+Planning merges at every commit takes 1.6%, on the loop.
+
+## After a large merge
+
+[`AfterMerge`](../experiments/in-step/AfterMerge.java) opens a store's largest segment afresh, warms it, and searches that view and the old one by turns. The shop's searches cost so many times the usual, in windows of 4,000:
+
+| | | | | | |
+| --- | --- | --- | --- | --- | --- |
+| Not warmed | 1.27 | 1.15 | 1.15 | 1.10 | 1.13 |
+| Warmed by 10,600 searches | 1.10 | 1.04 | 1.04 | 1.03 | 1.04 |
+| Warmed by 5,300, once words' forms were cached too | 1.14 | 1.14 | 1.08 | 1.04 | 1.00 |
+
+A third of what is left is facets' rows, and a tenth the lists of starts. The unreleased work warmed both harder, for 7%. That was not ported, since a quiet replica has time for all 16,000 of its sample, and those caches were being rewritten.
+
+## The collector
+
+| | MB that a collection copies |
+| --- | --- |
+| At first | 46 |
+| With the log's smaller cache | 37 |
+| And `-XX:MaxTenuringThreshold=0` | 19 |
+| In place of that, with the cache of matches off the heap | 11 to 16 |
+
+A threshold of 0 would promote all that the primary has in flight, five times what it does now, and after the last row has little left to gain. Pauses took 10 to 16 ms at first on four free cores. Later we had no free cores to time them on.
+
+## Wrong guesses
+
+- I expected the log's cache to be most of each collection. It was a fifth, and the cache of matches over half.
+- I expected to speed up Jackson by its settings. That gave an eighth, and not running it gave half.
+- I took the 36% more that a search cost in an open loop for something to find. Every method had the same share in both profiles, so it was the machine.
+- I expected tables that searches rebuild for young segments to be a large cost. All of them had 3%, of which merging the lists of starts had 1.2.
+
+## What is left
+
+- **Whether 70% holds is not shown here.** That needs a quiet machine.
+- A standby acknowledges every 64 KB piece of a record, which is half of its messages, and each wakes two threads. Joining those might save 0.5%.
+- A chunk of a merge is copied five times on its way into memory. One of them, through the heap, could go.
+- A cluster of mixed releases was not timed. By arithmetic a merged segment of 4M listings has its headlines derived in 30 s, and is scored from stored text until then.

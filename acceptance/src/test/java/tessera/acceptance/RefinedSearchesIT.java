@@ -80,6 +80,11 @@ class RefinedSearchesIT extends InBothLayouts {
       Page typing = tessera.search(Query.of("lether la").typos().prefix().suggest(3).fresh());
       assertThat(typing.corrected()).contains("leather la");
       assertThat(typing.suggestions()).containsExactly("leather lamp");
+
+      Page profiled = tessera.search(lamps.byRelevance().facets("seller").with("profile", true));
+      assertThat(profiled.json().at("/profile/counts/faceted").intValue()).isEqualTo(3);
+      assertThat(profiled.json().at("/profile/micros/wait").longValue() > 0)
+          .isEqualTo(partitions > 1);
     }
   }
 

@@ -65,6 +65,23 @@ class PatchesTest {
         live.stored(doc, stored);
         assertThat(stored.toBytesRef().bytes).isEqualTo(listings[doc].packed());
       }
+      checkCopyInOneBatch();
+    }
+
+    private void checkCopyInOneBatch() {
+      int[] docs = new int[listings.length];
+      int[] entries = new int[listings.length];
+      int count = live.patches().listPatched(0, listings.length, docs);
+      live.patches().findEntries(docs, count, live.patched(), entries);
+      PatchSet.Builder copied = new PatchSet.Builder();
+      for (int i = 0; i < count; i++) {
+        live.patches().copyEntry(docs[i], entries[i], copied);
+      }
+      PatchSet.Builder each = new PatchSet.Builder();
+      for (int doc = 0; doc < listings.length; doc++) {
+        each.add(doc, live.overlay(doc));
+      }
+      assertThat(copied.build().bytes()).isEqualTo(each.build().bytes());
     }
 
     private String json(int doc) {
