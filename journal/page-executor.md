@@ -5,6 +5,8 @@
 A replica of 0.5.0 answers 669 pages a second for each core on a real shop's traffic, and 174 on [`bazaar`](bazaar-workload.md). The aim is 2.5 times that.
 At 400M listings [a page costs 2.2 ms in each partition](where-the-time-goes.md), and a quarter of the pages take 71% of the CPU. So the cost must also stop following a partition's size.
 
+*Since this was written, the kernel and most of the pieces have landed: see [matching](matching-speed.md), [the window](window-and-scores.md), [text](text-at-search-time.md) and [the replica](replica-tail.md). They gained far less than the aims below.*
+
 **Only the core is built, in the three commits up to `6710ba9f`, which the history keeps and the tree lacks (called the branch `executor` below): one kernel for exact and near matches, and one look-up for each term.** The kernel gives the same answers, and is 1.03 times as fast on `shop` and 1.19 on `bazaar`.
 The rest is a design. On paper it reaches the aim on `bazaar`, and about 2.1 times on `shop`. It bounds the searches that give up words, and **not** those that match all their words.
 

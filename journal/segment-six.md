@@ -6,6 +6,8 @@ A results page analyses text while the shopper waits. In the executor's profile 
 Over half of the scored listings were missing from [the node's cache](scoring-speed.md). Look-ups of terms took 48 and 252 µs, and breaking ties of rank by id 49 on `shop`.
 The primary can do some of that work once, for every replica. The limits are a top rate of updates at most 10% worse, and at most 1.5 times the index memory.
 
+*Since this was written, the tokens and the table have landed. The rows of order [lost time, and were removed](window-and-scores.md).*
+
 **Three sections are built, one commit each, in the five commits up to `6d9d3545`, which the history keeps and the tree lacks (called the branch `segment` here). None has been timed, and none has run in a cluster.** The machine was busy, so this entry has only bytes and counts.
 
 ## The layouts
