@@ -1,5 +1,6 @@
 package tessera.index.search.fuzzy;
 
+import tessera.index.search.plan.KeywordLists;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -38,6 +39,9 @@ final class QueryExpansion {
 
   private static final int ALTERNATIVES_PER_YIELD_POINT = 256;
 
+  /** For the plans of this search, whatever their filters. */
+  final KeywordLists keywordLists;
+
   private final IndexView view;
   private final SoughtTerms terms;
   private final ParsedQuery query;
@@ -74,6 +78,7 @@ final class QueryExpansion {
       SearchContext context) {
     this.view = view;
     terms = new SoughtTerms(view);
+    keywordLists = new KeywordLists(view);
     this.query = query.parsed();
     this.census = census;
     this.batch = batch;

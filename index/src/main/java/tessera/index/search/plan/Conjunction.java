@@ -71,6 +71,15 @@ record Conjunction(List<UnionPostings> parts, boolean needsHeadline) {
     return lead().loadRange(from, to) + (coversSecond() ? parts.get(1).loadRange(from, to) : 0);
   }
 
+  /** Drops some of the lead's docs that are no members, as far as that takes no scratch. */
+  int thin(int[] docs, int count) {
+    int kept = count;
+    for (int part = 1; part < parts.size() && kept > 0; part++) {
+      kept = parts.get(part).isOneList() ? parts.get(part).keep(docs, kept) : kept;
+    }
+    return kept;
+  }
+
   /** As {@link UnionPostings#coversExactly}. */
   boolean coversExactly() {
     return parts.size() == (coversSecond() ? 2 : 1)

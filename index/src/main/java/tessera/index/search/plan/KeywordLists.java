@@ -15,7 +15,7 @@ import tessera.index.terms.Term;
  * are looked up in all the segments of its {@link SegmentShortlist} at once, when the first plan
  * needs them.
  */
-final class KeywordLists {
+public final class KeywordLists {
   /** Testing a doc against more lists costs more than reading its values does. */
   static final int MAX_VALUES = 8;
 
@@ -32,7 +32,13 @@ final class KeywordLists {
             TermFinder.ofEach(view, shortlist.stream().map(RequiredLists::live).toList(), terms);
   }
 
-  /** For a search that plans one segment at a time. */
+  /** For a search that may plan any of the segments, and more than once. */
+  public KeywordLists(IndexView view) {
+    segments = view.segments();
+    lookUp = terms -> TermFinder.ofEach(view, terms);
+  }
+
+  /** For a read of just one segment. */
   KeywordLists(LiveSegment live) {
     segments = List.of(live);
     lookUp = terms -> TermFinder.ofEach(segments, terms);

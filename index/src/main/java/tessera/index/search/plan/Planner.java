@@ -105,7 +105,18 @@ public final class Planner {
       Requirement requirement,
       DocBatch batch,
       SearchContext context) {
-    Planner planner = new Planner(view, live, new KeywordLists(live), batch, context);
+    return plan(view, live, query, requirement, new KeywordLists(live), batch, context);
+  }
+
+  /** The same, for a search that makes many. */
+  public static @Nullable Plan plan(
+      IndexView view,
+      LiveSegment live,
+      Query query,
+      Requirement requirement,
+      KeywordLists keywordLists,
+      DocBatch batch,
+      SearchContext context) {
     List<WordClause> unions = new ArrayList<>(1);
     List<Postings> lists = new ArrayList<>();
     for (WordClause holders : requirement.words()) {
@@ -117,13 +128,14 @@ public final class Planner {
       }
     }
     int wordCount = lists.size();
-    for (Term keyword : requiredKeywords(query)) {
-      Postings list = live.segment().postings(keyword);
-      if (list == null) {
+    for (Condition condition : query.filter()) {
+      if (condition instanceof Condition.Keywords keywords
+          && keywords.valueCount() == 1
+          && !lists.addAll(keywordLists.of(keywords, live))) {
         return null;
       }
-      lists.add(list);
     }
+    Planner planner = new Planner(view, live, keywordLists, batch, context);
     RequiredLists opened = RequiredLists.of(live, lists.toArray(new Postings[0]), wordCount, null);
     requirement.clauses().forEach(planner::addClause);
     return planner.plan(query, opened, unions, requirement.filters());
@@ -131,12 +143,6 @@ public final class Planner {
 
   private static List<Term> requiredTerms(Query query) {
     List<Term> terms = new ArrayList<>(query.words());
-    terms.addAll(requiredKeywords(query));
-    return terms;
-  }
-
-  private static List<Term> requiredKeywords(Query query) {
-    List<Term> terms = new ArrayList<>();
     for (Condition condition : query.filter()) {
       if (condition instanceof Condition.Keywords keywords && keywords.valueCount() == 1) {
         terms.add(keywords.terms().getFirst());

@@ -465,27 +465,33 @@ public final class UnionPostings implements WordClause {
     other.addGauged(this);
   }
 
-  /** For some ascending docs of a frame. */
+  /** For some ascending docs of a frame. The tests that drop the most go first. */
   private void appendRest(
-      @Nullable UnionPostings other, int count, UnionScratch.Frame frame, IntsRefBuilder rest) {
+      @Nullable UnionPostings other, int found, UnionScratch.Frame frame, IntsRefBuilder rest) {
+    int[] docs = frame.docs;
     int[] marks = frame.marks.marks;
-    frame.marks.start(frame.docs, count);
-    mark(frame.marks, MEMBER, frame.inner());
-    int members = 0;
+    boolean isOneIntersection = conjunctions.size() == 1 && lists.isEmpty() && pool.length == 0;
+    int count = isOneIntersection ? conjunctions.getFirst().thin(docs, found) : found;
+    if (count == 0) {
+      return;
+    }
+    frame.marks.start(docs, count);
+    if (other != null) {
+      other.mark(frame.marks, MEMBER, frame.inner());
+    }
+    int left = 0;
     for (int i = 0; i < count; i++) {
-      frame.docs[members] = frame.docs[i];
-      frame.places[members] = marks[i];
-      members += marks[i] / MEMBER;
+      docs[left] = docs[i];
+      frame.places[left] = marks[i];
+      left += 1 - (marks[i] & Postings.IN_HEADLINE);
     }
-    if (members > 0) {
-      frame.marks.start(frame.docs, members);
-      if (other != null) {
-        other.mark(frame.marks, MEMBER, frame.inner());
-      }
+    if (left > 0) {
+      frame.marks.start(docs, left);
+      mark(frame.marks, MEMBER, frame.inner());
     }
-    for (int i = 0; i < members; i++) {
-      if ((frame.places[i] & ~marks[i]) != 0) {
-        rest.append(PostingList.posting(frame.docs[i], frame.places[i] & Postings.IN_HEADLINE));
+    for (int i = 0; i < left; i++) {
+      if ((marks[i] & ~frame.places[i]) != 0) {
+        rest.append(PostingList.posting(docs[i], marks[i] & Postings.IN_HEADLINE));
       }
     }
   }
