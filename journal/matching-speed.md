@@ -2,4 +2,93 @@
 
 ## The problem
 
-With [one kernel](page-executor.md) and [segment 6](segment-six.md), finding the matches was still 55% of a search on `shop` and half on `bazaar`: look-ups, opening lists, plans, the sieve, the grader and filters.
+With [one kernel](page-executor.md) and [segment 6](segment-six.md), finding the matches was still 55% of a search on `shop` and half on `bazaar`: look-ups, opening lists, plans, the sieve, the grader and filters. The aim was a third of that.
+
+**It is missed. Matching is 1.5 times as fast on `bazaar`, and about 1.07 on `shop`.** Whole searches gain 1.19 and 1.06 times, with the same answers. On `shop` the gain needs repeated queries, and a new one is 8% slower.
+
+## How it was measured
+
+By [`InStep`](../experiments/in-step/InStep.java), on stores of 4M listings that stood still, and `shop` with the real shop's traffic. Each comparison is one run, and no answer differed in any.
+The machine was an Ice Lake guest with AVX-512, at a load of 50 to 230 on 32 cores. Times moved by a third between runs, so **trust only the ratios within a run.** Its profiler's timer ticks every 4 ms, whatever is asked.
+Nothing ran on a replica, where merges take away what is kept, nor without AVX-512, nor beyond 4M.
+
+## What a word is
+
+The profile showed only that the grader and the sieve were dear. Printing the unions showed why. These are lists' sizes in a segment of 1.6M docs of `bazaar`, with `A` for an intersection and `H` for one in the headline:
+
+```
+          exactly                    as a guess
+matte     30431 29535                H[4] H[200]
+gate      15291 3761 3936 4652       3936 4652 15291 3761 2609 A[10,17] A[10,302] H[2]
+vertical  5090 1661                  A[2,495] A[2,495] A[1,1873] A[1,627]
+```
+
+- A stem's list mostly repeats the word's.
+- A synonym's guesses repeat its exact lists.
+- Most guesses are intersections with a tiny lead, and come to nothing. Yet every pass visited each, and they kept the level of guessed matches alive.
+
+## What was built
+
+**Settled forms.** `SettledForms` drops repeats, and works out the postings that each short or redundant form adds to the lists that stay. That *rest* is kept for each word and segment, so most words become one list and a few postings.
+Short forms are settled at once. Long ones are tried by one in five of a word's later searches, since that costs what about five would gain. It does the work of the design's `stem rests` with no new section, and for synonyms and splits too. It replaces `PhraseCache`.
+An earlier spike merged all of a word's lists, and took 3.7 GB. Leaving the long lists where they are is what makes it fit.
+
+**The cache of matches, off the heap.** `MatchCache` is now a ring. Keys spell out the terms that the words resolve to, so searches with synonyms have it too, and a change of rules needs no care.
+A level that is recalled opens no list. `PackedMatches` takes about two bytes a match, and `BestBeyond` keeps what a page has sought past a level's frontier.
+
+**Bits for segments.** Each term, form and word knows which segments may have it, so most young segments are ruled out before anything is opened.
+
+**`Quorum`** lists a large level by bitmaps alone, for counts and sorts that need no grade.
+
+| µs a search | `shop`, before | after | `bazaar`, before | after |
+| --- | --- | --- | --- | --- |
+| Settling | | 5 | 4 | 173 |
+| The cache | 3 | 12 | 6 | 35 |
+| Look-ups, and opening lists | 52 | 42 | 277 | 200 |
+| Completions and typos | 32 | 31 | 72 | 74 |
+| Sieve | 86 | 83 | 619 | 295 |
+| Grader | 85 | 96 | 801 | 330 |
+| Plans, levels and tiers | 87 | 108 | 238 | 210 |
+| Plain lists, filters and deletes | 137 | 75 | 183 | 161 |
+| **Matching** | **484** | **452** | **2,199** | **1,479** |
+| The whole search | 925 | 872 | 4,191 | 3,535 |
+| Searches before; timed | 60,000 | 25,000 | 22,000 | 10,000 |
+
+| whole searches, by their text | `shop`: share | before | after | `bazaar`: share | before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| New, with all its words | 15% | 1,099 | 1,188 | 35% | 4,741 | 4,267 |
+| New, and gives up words | 7% | 2,254 | 2,238 | 9% | 7,067 | 6,050 |
+| Seen, with all its words | 36% | 892 | 768 | 21% | 4,480 | 2,939 |
+| Seen, and gives up words | 7% | 1,529 | 1,267 | 3% | 7,041 | 4,043 |
+
+Those with one word, or that are being typed, are level. So settling alone gives about 1.11 on new queries of `bazaar`, and the cache the rest.
+
+## Each step
+
+| step | `shop` | `bazaar` | outcome |
+| --- | --- | --- | --- |
+| Settling and one ring, with four or eight bytes a match | 1.01 | 1.07 | The ring of 128 MB turned in 8,000 searches. It pushed words out, and settling them again took 310 µs. |
+| A ring for words, packed matches, a number in place of each key, and no long form at first sight | 1.06 | 1.19 | Built. These four were not timed apart. |
+| Bringing in the lines of several steps of the sieve at once | 1.01, with caches off | Not run alone | Built in place of the loads of each step's ends. Within the noise. |
+| Reading a bitmap's headline bits only for its members | Worse: 28 µs in place of 20 | | Dropped |
+| Plain words take the old plan at first sight, and a level only after that | 1.02, not 1.06 | | Dropped. The second search pays in full, and the cache of pairs is left cold. |
+| `BestBeyond`, no table for a few look-ups in `DocMarks`, and the first round's depth from the matches seen | Not timed apart | The same ratio as without | Built. Searches with many matches had graded 2,600 to 3,700 to count 1,000. |
+| [Probing the other lists](../experiments/in-step/probe-chain.patch) for a thin lead's members, in place of planes | 1.01 | 0.99 | Dropped. It wins for one list, and loses for a union of several. |
+| Hiding all segments under 4,096 docs | 1.09 | 1.07 | The bound for any work on young segments. Look-ups are a quarter to two fifths of it. |
+
+## Why `shop` gains so little
+
+- **With every query repeated, matching still takes 237 of 605 µs.** No part of that is over 30: plans, the test of stock, look-ups in young segments, unpacking. So no cache can give more than twice.
+- 0.5.0 already kept the pairs of words and the near matches of searches without synonyms, which is all of `shop`. With those caches off, matching took 730 µs in place of 500.
+- The kernel hardly seems to wait for memory. The same search twice in a row was only 8% quicker the second time, and loading ahead gave nothing. Of its 349 µs with caches off, 85 follow the postings, 70 the probes, and the rest is spread over visits, planes and intersections.
+
+## Not built
+
+- **The depth in rank.** At 4M only 15% of `shop`'s searches give up words, and the cache has half of those, so it would save some 5%. It is still the only known bound at 100M. It needs a rank in the logged configuration that the primary sets from all partitions.
+- Literal searches keep their own plans, which were quicker than the kernel for new queries.
+- A form of over 131,072 postings, or a bitmap, is never settled. In segments of 16M docs that leaves out more words, and merges should then write the rests.
+
+## Wrong guesses
+
+- I took the kernel to be bound by misses at the start of each list. Loading ahead gave nothing, so it is probably bound by instructions.
+- I expected vector probes to beat reading for every pair of lists. Sorting a union's docs and probing each of its lists took the gain back.
