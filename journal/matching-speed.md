@@ -74,6 +74,8 @@ Those with one word, or that are being typed, are level. So settling alone gives
 | Plain words take the old plan at first sight, and a level only after that | 1.02, not 1.06 | | Dropped. The second search pays in full, and the cache of pairs is left cold. |
 | `BestBeyond`, no table for a few look-ups in `DocMarks`, and the first round's depth from the matches seen | Not timed apart | The same ratio as without | Built. Searches with many matches had graded 2,600 to 3,700 to count 1,000. |
 | [Probing the other lists](../experiments/in-step/probe-chain.patch) for a thin lead's members, in place of planes | 1.01 | 0.99 | Dropped. It wins for one list, and loses for a union of several. |
+| A query of one word as a level too, so that it can be recalled | 0.95 on those queries | 0.97 | Dropped. Reading one union costs less than unpacking a level. |
+| A filter's keywords looked up once for all plans, and settling that tests the other lists first | Not timed apart | Not timed apart | Built |
 | Hiding all segments under 4,096 docs | 1.09 | 1.07 | The bound for any work on young segments. Look-ups are a quarter to two fifths of it. |
 
 ## Why `shop` gains so little
@@ -82,11 +84,21 @@ Those with one word, or that are being typed, are level. So settling alone gives
 - 0.5.0 already kept the pairs of words and the near matches of searches without synonyms, which is all of `shop`. With those caches off, matching took 730 µs in place of 500.
 - The kernel hardly seems to wait for memory. The same search twice in a row was only 8% quicker the second time, and loading ahead gave nothing. Of its 349 µs with caches off, 85 follow the postings, 70 the probes, and the rest is spread over visits, planes and intersections.
 
+## Plain searches
+
+They gain nothing. `market` at 2M listings is at 0.99, and `shop`'s queries without typos, facets or scores at 1.04. Matching is 218 of `market`'s 347 µs, in no part over 55.
+Its searches that are being typed are a sixth of the mix and two fifths of the time. A third of theirs goes on finding completions and typos in each segment, which are not settled.
+
 ## Not built
 
 - **The depth in rank.** At 4M only 15% of `shop`'s searches give up words, and the cache has half of those, so it would save some 5%. It is still the only known bound at 100M. It needs a rank in the logged configuration that the primary sets from all partitions.
 - Literal searches keep their own plans, which were quicker than the kernel for new queries.
 - A form of over 131,072 postings, or a bitmap, is never settled. In segments of 16M docs that leaves out more words, and merges should then write the rests.
+
+## Tests
+
+`KeptMatchesTest` repeats searches with stems, splits, typos and changing synonyms beside the oracle, in segments that are large enough to be kept. `SieveTest` compares rests and quorums with sets of bits, and `MatchCacheTest` has readers race writers round a small ring.
+Most of the oracle's catalogues are too small for the cache, so some of its tests were also run once with every segment kept.
 
 ## Wrong guesses
 

@@ -33,7 +33,7 @@ final class SettledForms {
   /** Trying a long form costs about what so many searches gain by it. */
   private static final double CHANCE_OF_LONG = 0.2;
 
-  /** One word of one search tries no more postings, which take about a millisecond. */
+  /** One word of one search stops after so many postings, which take about a millisecond. */
   private static final int MAX_TRIED = 1 << 17;
 
   /** Every search copies the rest, so it has at most one posting for so many docs. */
@@ -153,7 +153,7 @@ final class SettledForms {
         isSettled = holders.appendRest(triesLong ? staying : null, MAX_SHORT, rest);
       } else if (forms.get(form).isSpeltOut && holders.mayShrinkBeside(staying, MAX_TRIED)) {
         hasTriedAll &= triesLong;
-        if (triesLong) {
+        if (allowance > 0) {
           allowance = Math.max(0, allowance - holders.size());
           isSettled = holders.appendRest(staying, room - rest.length(), rest);
         }
