@@ -97,7 +97,7 @@ Its searches that are being typed are a sixth of the mix and two fifths of the t
 
 ## Tests
 
-`KeptMatchesTest` repeats searches with stems, splits, typos and changing synonyms beside the oracle, in segments that are large enough to be kept. `SieveTest` compares rests and quorums with sets of bits, and `MatchCacheTest` has readers race writers round a small ring.
+`KeptMatchesTest` repeats searches with stems, splits, typos and changing synonyms beside the oracle, in segments that are large enough to be kept. It failed for both of the faults that we planted, in a key and in a rest. `SieveTest` compares rests and quorums with sets of bits, and `MatchCacheTest` has readers race writers round a small ring.
 Most of the oracle's catalogues are too small for the cache, so some of its tests were also run once with every segment kept.
 
 ## Wrong guesses

@@ -10,6 +10,8 @@ At 400M listings [a page costs 2.2 ms in each partition](where-the-time-goes.md)
 **Only the core is built, in the three commits up to `6710ba9f`, which the history keeps and the tree lacks (called the branch `executor` below): one kernel for exact and near matches, and one look-up for each term.** The kernel gives the same answers, and is 1.03 times as fast on `shop` and 1.19 on `bazaar`.
 The rest is a design. On paper it reaches the aim on `bazaar`, and about 2.1 times on `shop`. It bounds the searches that give up words, and **not** those that match all their words.
 
+The core has since landed. [What followed for matching](matching-speed.md) has its own entry.
+
 ## How it was measured
 
 `tessera-bench aged --keep` made a store of 4M listings for each workload, and was stopped under 60,000 updates a second. `shop` has 21 segments with 4.7M docs, and `bazaar` 24 with 4.5M.
