@@ -390,7 +390,9 @@ public final class MatchTiers {
   }
 
   private @Nullable Matches matches(SegmentTerms terms, Requirement requirement) {
-    Plan plan = Planner.plan(view, terms.live, query, requirement, queryExpansion.keywordLists, batch, context);
+    Plan plan =
+        Planner.plan(
+            view, terms.live, query, requirement, queryExpansion.keywordLists, batch, context);
     return plan == null ? null : new Matches(plan, context);
   }
 

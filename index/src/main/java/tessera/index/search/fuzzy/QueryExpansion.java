@@ -1,6 +1,5 @@
 package tessera.index.search.fuzzy;
 
-import tessera.index.search.plan.KeywordLists;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.KeywordLists;
 import tessera.index.search.request.CursorSynonyms;
 import tessera.index.search.request.MatchOptions;
 import tessera.index.search.request.Query;
