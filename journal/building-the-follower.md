@@ -37,6 +37,8 @@ Two things that the design missed:
 - A follower's records and seqs have different epochs, and `EpochHistory` had one list for both. A cluster that shares its history now keeps its own log's apart.
 - A restore or `recover --new-cluster` from such a log must forget the lineage, name the history id as an ancestor, and pass the epochs of its tokens, which its own log never had.
 
+A hold that comes to nothing is followed by 2 s in which the owner starts no other. The design had no such pause, and a command that kept trying would have fenced again one round trip after each `RESUME`.
+
 ## Another number of partitions
 
 A group copies one *stream* for each of the source's groups that has any of its listings or keys (`SourceShare`). The first stream gives seqs, time and configuration, and the others only change the index.

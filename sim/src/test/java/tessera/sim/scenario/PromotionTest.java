@@ -114,6 +114,20 @@ class PromotionTest extends FollowerScenario {
   }
 
   @Test
+  void aCommandThatKeepsTryingLeavesTimeForWrites() {
+    startBoth();
+    drop(READY);
+    var _ = follower.primary().call(Service::promote);
+    awaitRole(cluster, Role.FENCED);
+    awaitRole(cluster, Role.OPEN);
+
+    cluster.runFor(ofMillis(1500));
+
+    assertThat(lineageOf(cluster).role()).as("the owner's role").isEqualTo(Role.OPEN);
+    awaitRole(cluster, Role.FENCED);
+  }
+
+  @Test
   void aLateReadyReleasesNoLaterFence() {
     startBoth();
     var late = fenceAndHoldReady();

@@ -27,6 +27,9 @@ public final class PlannedPromotion implements Promotion {
   /** Writes wait for no longer than this, for their own drain and then for the follower's. */
   private static final Duration HOLD = Duration.ofSeconds(3);
 
+  /** After a hold that came to nothing, so that a command which keeps trying starves no write. */
+  private static final Duration RESPITE = Duration.ofSeconds(2);
+
   /** What it needs of its writer. */
   public interface Writer {
     boolean isServing();
@@ -49,6 +52,7 @@ public final class PlannedPromotion implements Promotion {
   private long drainingFor;
 
   private long heldSinceNanos;
+  private long mayHoldNanos;
   private final long openedNanos;
 
   /** The last timeline whose owner it has heard at work. No earlier leader can have ended that. */
@@ -69,6 +73,7 @@ public final class PlannedPromotion implements Promotion {
     this.rounds = rounds;
     this.writer = writer;
     this.openedNanos = context.jobs().nanos();
+    this.mayHoldNanos = openedNanos;
   }
 
   @Override
@@ -96,6 +101,7 @@ public final class PlannedPromotion implements Promotion {
     }
     if (own.takesWrites()
         && drainingFor == 0
+        && context.jobs().nanos() - mayHoldNanos >= 0
         && tail.committed().config().formats().hasLog(Formats.SIXTH_LOG)) {
       drainingFor = ask.follower();
       heldSinceNanos = context.jobs().nanos();
@@ -153,6 +159,9 @@ public final class PlannedPromotion implements Promotion {
     }
     Lineage own = lineage();
     boolean isOverdue = context.jobs().nanos() - heldSinceNanos >= HOLD.toNanos();
+    if (isOverdue) {
+      mayHoldNanos = context.jobs().nanos() + RESPITE.toNanos();
+    }
     if (own.role() == Lineage.Role.FENCED) {
       if ((isOverdue || !isOwnFence(own)) && mayLogRound()) {
         turnAsOwner(Lineage.Role.OPEN, 0);
