@@ -21,19 +21,6 @@ import tessera.store.id.Token;
 @ValueSource(ints = {1, 2})
 class FollowerCopyTest extends FollowerScenario {
   @Test
-  void aFollowerThatCommitsSlowlyStillCatchesUp() {
-    startBoth();
-    follower.machines().forEach(node -> node.delaySyncs(ofMillis(60)));
-
-    for (int write = 0; write < 300; write++) {
-      timeToSave(p, "id" + write);
-    }
-    cluster.runFor(ofSeconds(4));
-
-    assertThat(seqOf(follower.primary())).as("the follower's seq").isEqualTo(seqOf(p));
-  }
-
-  @Test
   void aFollowerThatHasLostItsSourceCanGoOnAsANewCluster() {
     startBoth();
     Token kept = saveBatch();

@@ -29,7 +29,7 @@ class OtherLayoutTest extends FollowerScenario {
   private static final int IDS = 120;
 
   @Parameter(1)
-  int followers;
+  int followers = 3;
 
   private final Random random = new Random(1);
   private final Set<String> present = new TreeSet<>(Set.of("first"));

@@ -1,5 +1,7 @@
 package tessera.sim.scenario;
 
+import tessera.sim.cluster.Layout;
+
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,6 +113,30 @@ class PartitionedFollowerTest extends FollowerScenario {
     follower.await(left.getFirst().call(node -> node.forceRecovery(Set.of(lost.name()))));
 
     lost.start();
+    assertLevel();
+  }
+
+  @Test
+  void aFollowerThatCommitsSlowlyStillCatchesUp() {
+    startBoth();
+    follower.machines().forEach(node -> node.delaySyncs(ofMillis(60)));
+
+    for (int write = 0; write < 300; write++) {
+      timeToSave(p, "id" + write);
+    }
+    cluster.runFor(ofSeconds(4));
+
+    assertThat(seqOf(follower.primary())).as("the follower's seq").isEqualTo(seqOf(p));
+  }
+
+  @Test
+  void oneGroupCanHoldTwoPartitionsWhosePartsHaveTheSameNames() {
+    start(Layout.of(2).withPartitions(partitions));
+    saveBatch();
+
+    startFollower(cluster.layout().withPartitions(1));
+    writeFor(ofSeconds(2));
+
     assertLevel();
   }
 }

@@ -1,5 +1,8 @@
 package tessera.sim.scenario;
 
+import tessera.store.part.StoredPart;
+import tessera.store.read.Snapshot;
+
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +53,19 @@ class PromotionTest extends FollowerScenario {
     assertThat(images).isEmpty();
     assertThat(tokens).extracting(Token::clusterId).containsOnly(tokens.getFirst().clusterId());
     assertHonouredEverywhere(tokens);
+  }
+
+  @Test
+  void theNewOwnersPartsHaveNamesOfTheirOwn() {
+    startBoth();
+    promote();
+
+    saveBatch();
+    cluster.awaitHealthy();
+
+    try (Snapshot newest = cluster.partition(0).leader().store().snapshots().newest()) {
+      assertThat(newest.manifest().orElseThrow().parts()).extracting(StoredPart::id).as("the names of its parts").doesNotHaveDuplicates();
+    }
   }
 
   @Test
