@@ -1,23 +1,22 @@
 package tessera.sim.scenario;
 
-import java.util.OptionalLong;
-import tessera.store.id.Token;
-import tessera.store.part.Blob;
-import java.util.List;
-import tessera.sim.cluster.Machine;
-import tessera.sim.cluster.Cluster;
-import org.junit.jupiter.api.Test;
-import tessera.store.id.GroupId;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.BackupService.Started;
 import tessera.cluster.recovery.BackupRestore;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Machine;
+import tessera.store.id.GroupId;
+import tessera.store.id.Token;
+import tessera.store.part.Blob;
 
 /** A cluster that is restored from either side of a shared history stands alone. */
 @ParameterizedClass(name = "partitions: {0}")
@@ -57,12 +56,23 @@ class FollowerBackupTest extends FollowerScenario {
   private Path restore(Machine node, Started backup, GroupId group) throws Exception {
     Path data = Files.createTempDirectory(directory, "node");
     Token last = backup.contents().snapshot();
-    var plan = new BackupRestore.Plan(backup.contents().image(), OptionalLong.of(last.clusterId()), RESTORED, group, 1, last.epoch(), false);
+    var plan =
+        new BackupRestore.Plan(
+            backup.contents().image(),
+            OptionalLong.of(last.clusterId()),
+            RESTORED,
+            group,
+            1,
+            last.epoch(),
+            false);
     for (Blob file : plan.backup().blobs()) {
       String name = plan.files().get(file.name());
       int length = Math.toIntExact(file.lengthBytes());
       if (name != null) {
-        byte[] bytes = cluster.await(node.call(service -> service.backups().read(backup.id(), file.name(), 0, length, false)));
+        byte[] bytes =
+            cluster.await(
+                node.call(
+                    service -> service.backups().read(backup.id(), file.name(), 0, length, false)));
         Files.write(data.resolve(name), bytes);
       }
     }

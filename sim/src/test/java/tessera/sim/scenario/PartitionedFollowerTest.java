@@ -1,7 +1,5 @@
 package tessera.sim.scenario;
 
-import tessera.sim.cluster.Layout;
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +14,7 @@ import tessera.cluster.env.FileMessage;
 import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.RoundMessage;
 import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.world.SimulatedNetwork.Packet;

@@ -1,8 +1,5 @@
 package tessera.sim.scenario;
 
-import tessera.store.part.StoredPart;
-import tessera.store.read.Snapshot;
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +26,8 @@ import tessera.store.id.Lineage.Role;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.log.Edit;
+import tessera.store.part.StoredPart;
+import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
 /** A planned promotion loses nothing, and never leaves two clusters that take writes. */
@@ -64,7 +63,10 @@ class PromotionTest extends FollowerScenario {
     cluster.awaitHealthy();
 
     try (Snapshot newest = cluster.partition(0).leader().store().snapshots().newest()) {
-      assertThat(newest.manifest().orElseThrow().parts()).extracting(StoredPart::id).as("the names of its parts").doesNotHaveDuplicates();
+      assertThat(newest.manifest().orElseThrow().parts())
+          .extracting(StoredPart::id)
+          .as("the names of its parts")
+          .doesNotHaveDuplicates();
     }
   }
 
