@@ -55,7 +55,19 @@ A seed took about 7 s of a crowded core, so CI runs four for each core.
 
 `init --follow` takes HTTP addresses, as every other command does, and asks one of them for the cluster's id, layout and peer addresses. Those go into the follower's record. A node that starts has no others, so the follower's primary writes them again when the source's machines change.
 
+## On real processes
+
+`experiments/follower-lag/run.sh` soaks a cluster that has a follower, on loopback. These runs shared 32 cores with a load average of 140 to 230, so they show only that it works under strain. Each is one run.
+
+| run | result |
+| --- | --- |
+| One partition, 500,000 listings, 60,000 updates a second asked for | The source reached 24,000 a second. The follower's own figure for its lag had a median of 211 ms, a p99 of 2.6 s and a maximum of 3.0 s. It needed no second copy. |
+| One partition, 200,000 listings, 16,000 updates a second, clients on both, two promotions | From the fence to the new owner's opening took 236 and 127 ms, by the nodes' logs. The drain before the fence is not in that. 52 writes got `unavailable` and about 1,200 `overloaded`, whose cause was not traced. |
+
+The time limit of both runs ended them before the checker had given its verdict.
+
 ## Not done
 
-- A follower with more partitions than its source pulls the same stream once for each of them. Only with as many or fewer does each byte cross once, and the log of a source of one partition is also pulled for the follower's primary.
+- Each byte crosses once only if the follower has no more partitions than its source. Otherwise every group that needs a stream pulls it for itself.
+- The lag at 60,000 updates a second, what a follower costs the source, and a real link of 70 ms have not been measured.
 - The source's merges do not wait for the follower, so a large one holds up the stream until its delta has crossed.

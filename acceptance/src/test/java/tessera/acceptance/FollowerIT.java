@@ -90,9 +90,7 @@ class FollowerIT {
       switchUnderWrites(driver, source, far);
 
       Audit.readEverything(driver);
-      Verdict verdict = Audit.check(driver, LIMITS, true);
-      assertThat(verdict.violations()).isEmpty();
-      assertThat(verdict.coverage().endStateCompared()).isTrue();
+      assertPromisesKept(driver);
     }
   }
 
@@ -115,9 +113,27 @@ class FollowerIT {
       rewrite(driver, far);
 
       Audit.readEverything(driver, far);
-      Verdict verdict = Audit.check(driver, LIMITS, true);
-      assertThat(verdict.violations()).isEmpty();
-      assertThat(verdict.coverage().endStateCompared()).isTrue();
+      assertPromisesKept(driver);
+    }
+  }
+
+  @Test
+  void aClusterGrowsToTwoPartitionsUnderWrites() throws Exception {
+    try (var source = LocalCluster.create(directory.resolve("a"), 1, LIMITS);
+        var follower = source.newFollower(directory.resolve("b"), 1, "--partitions=2");
+        var driver = new Driver(addressesOf(source, follower), Duration.ofSeconds(60))) {
+      List<String> near = driver.nodes().stream().filter(name -> name.startsWith("node")).toList();
+      List<String> far = driver.nodes().stream().filter(name -> name.startsWith("far")).toList();
+      driver.history().add(new History.Fault(driver.nowNanos(), Long.MAX_VALUE));
+      rewrite(driver, near);
+
+      switchUnderWrites(driver, follower, near);
+
+      for (String node : far) {
+        Await.until(node + " to serve", PATIENCE, () -> driver.search(node, Testbed.fresh()).isOk());
+      }
+      driver.export(far.getLast(), Testbed.fresh(), Driver.Pace.FLAT_OUT);
+      assertPromisesKept(driver);
     }
   }
 
@@ -164,6 +180,13 @@ class FollowerIT {
           directory,
           Map.of());
     }
+  }
+
+  /** Each cluster has its own pins, so the checker allows any to expire. */
+  private static void assertPromisesKept(Driver driver) {
+    Verdict verdict = Audit.check(driver, LIMITS, true);
+    assertThat(verdict.violations()).isEmpty();
+    assertThat(verdict.coverage().endStateCompared()).isTrue();
   }
 
   private Answer rewrite(Driver driver, List<String> through) throws InterruptedException {
