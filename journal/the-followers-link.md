@@ -57,14 +57,15 @@ A seed took about 7 s of a crowded core, so CI runs four for each core.
 
 ## On real processes
 
-`experiments/follower-lag/run.sh` soaks a cluster that has a follower, on loopback. These runs shared 32 cores with a load average of 140 to 230, so they show only that it works under strain. Each is one run.
+`experiments/follower-lag/run.sh` soaks a cluster that has a follower, on loopback. These runs shared 32 cores with a load average of 140 to 280, so they show only that it works under strain. Each is one run.
 
 | run | result |
 | --- | --- |
 | One partition, 500,000 listings, 60,000 updates a second asked for | The source reached 24,000 a second. The follower's own figure for its lag had a median of 211 ms, a p99 of 2.6 s and a maximum of 3.0 s. It needed no second copy. |
 | One partition, 200,000 listings, 16,000 updates a second, clients on both, two promotions | From the fence to the new owner's opening took 236 and 127 ms, by the nodes' logs. The drain before the fence is not in that. 52 writes got `unavailable` and about 1,200 `overloaded`, whose cause was not traced. |
+| Two partitions, 50,000 listings, 5,000 updates a second asked for, clients on both, two promotions | The source itself was swamped, with rounds of up to 4.7 s, and the first promotion succeeded only as the writes ended. The checker found no violation in 1,165 batches and 8,390 reads, and an exact end state. |
 
-The time limit of both runs ended them before the checker had given its verdict.
+A time limit ended the first two runs before the checker had given its verdict.
 
 ## Not done
 
