@@ -130,7 +130,8 @@ class FollowerIT {
       switchUnderWrites(driver, follower, near);
 
       for (String node : far) {
-        Await.until(node + " to serve", PATIENCE, () -> driver.search(node, Testbed.fresh()).isOk());
+        Await.until(
+            node + " to serve", PATIENCE, () -> driver.search(node, Testbed.fresh()).isOk());
       }
       driver.export(far.getLast(), Testbed.fresh(), Driver.Pace.FLAT_OUT);
       assertPromisesKept(driver);
