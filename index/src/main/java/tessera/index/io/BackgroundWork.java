@@ -96,7 +96,8 @@ public final class BackgroundWork {
 
   /** How long jobs may yet pause. Pauses that overlap are paid for once. Thread-safe. */
   static final class Credit {
-    static final long MAX_NANOS = 500_000_000;
+    /** The slow spells around a large merge last for seconds. */
+    static final long MAX_NANOS = 3_000_000_000L;
 
     private long leftNanos;
     private long paidUntilNanos;

@@ -1,10 +1,11 @@
 package tessera.index.search;
 
+import tessera.index.search.request.SearchJson;
+import tessera.index.segment.SegmentCache;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
-import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
 import tessera.index.io.BackgroundWork;
@@ -23,6 +24,9 @@ public final class SegmentWarmer {
   /** No budget counts these searches' heap, so one that takes more is dropped. */
   private static final long MAX_SEARCH_BYTES = 16 << 20;
 
+  /** A large segment's facet rows would otherwise be begun only as the replays end. */
+  private static final int SEARCH_WEIGHT = 16;
+
   private SegmentWarmer() {}
 
   /**
@@ -31,6 +35,16 @@ public final class SegmentWarmer {
    * @param index any snapshot that has the segment's schema. Its segments are not read.
    */
   public static int warm(LiveSegment segment, IndexView index, BooleanSupplier mayGoOn) {
+    SegmentCache cache = segment.segment().cache();
+    cache.setSearchWeight(SEARCH_WEIGHT);
+    try {
+      return replay(segment, index, mayGoOn);
+    } finally {
+      cache.setSearchWeight(1);
+    }
+  }
+
+  private static int replay(LiveSegment segment, IndexView index, BooleanSupplier mayGoOn) {
     // A list of a snapshot's class, which List.of would not give: see UniformContext.
     IndexView alone = index.with(Stream.of(segment).toList());
     RecentSearches recent = RecentSearches.of(index);
@@ -48,7 +62,7 @@ public final class SegmentWarmer {
       answer.clear();
       searcher.leaveDeferred(new DeferredHits());
       try {
-        SearchRequest request = SearchRequest.parse(Json.read(body), index.schema());
+        SearchRequest request = SearchRequest.parse(SearchJson.read(body), index.schema());
         var _ = searcher.search(alone, request, null, context, answer);
         count++;
       } catch (Refusal | CancellationException dropped) {

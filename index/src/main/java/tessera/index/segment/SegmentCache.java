@@ -32,6 +32,7 @@ public final class SegmentCache {
       new AtomicReferenceArray<>(MAX_KEYS);
 
   private final Supplier<Arena> arenas;
+  private volatile int searchWeight = 1;
 
   public SegmentCache() {
     this(Arena::ofAuto);
@@ -45,6 +46,15 @@ public final class SegmentCache {
   /** For a table about a whole index. The collector frees it, and the node's budget counts it. */
   public Arena newArena() {
     return arenas.get();
+  }
+
+  /** For how many searches each one builds tables. It is 1 unless the segment is being warmed. */
+  public int searchWeight() {
+    return searchWeight;
+  }
+
+  public void setSearchWeight(int weight) {
+    searchWeight = weight;
   }
 
   /** The key's value. Threads that race for the first may each make one, and all get the same. */

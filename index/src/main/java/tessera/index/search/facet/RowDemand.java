@@ -69,7 +69,7 @@ final class RowDemand {
       }
     }
     searches++;
-    docsCounted += docCount;
+    docsCounted += (long) docCount * segment.cache().searchWeight();
     if (!hasChosen && searches >= MIN_SEARCHES && docsCounted * ROWS_PER_DOC >= segment.size()) {
       hasChosen = true;
       List<Field> fields = mostAsked(segment);
