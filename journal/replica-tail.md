@@ -65,6 +65,15 @@ A file that the log waits for never pauses, and nor does any once nine are lacki
 Shedding began after 0.4 s in which every read had waited 20 ms. But the aim allows 6 ms of a minute's searches to be refused, and 600 ms to be late. Since [late reads let the others pass](the-tail.md#a-short-stall-made-everything-late),
 a backlog hurts only those that are in it. A loop now tolerates a backlog of 250 ms, as the gatherers do one of 400. An overload that lasts is shed that much later.
 
+A read let the others pass once it had waited 12 ms, which made it late for certain, though it could have been answered in time. We added that rule to a copy of the model below, with a pause of 10 ms every 3 s, and 12% more load for two seconds in twelve.
+It is now 15 ms on the loops, which leaves a little for the network.
+
+| % late, by the wait after which a read is passed | 6 ms | 9 | 12 | **15** | 17 | never |
+| --- | --- | --- | --- | --- | --- | --- |
+| Searches of 0.7 ms, 85% busy | 1.29 | 0.80 | 0.45 | 0.27 | 0.20 | 1.34 |
+| Of 1.5 ms | 3.08 | 2.21 | 1.54 | 1.07 | 0.94 | 2.56 |
+| Of 0.7 ms, 92% busy | 4.35 | 3.25 | 2.58 | 2.32 | 2.29 | 17.9 |
+
 ### A long search
 
 A loop read no socket while it searched, and sent no answer, for up to sixteen times the mean search. So a quarter of the requests waited unseen while other loops were idle.

@@ -24,7 +24,7 @@ public final class SegmentWarmer {
   /** No budget counts these searches' heap, so one that takes more is dropped. */
   private static final long MAX_SEARCH_BYTES = 16 << 20;
 
-  /** A large segment's facet rows would otherwise be begun only as the replays end. */
+  /** A large segment's facet rows would otherwise be left for shoppers' searches to finish. */
   private static final int SEARCH_WEIGHT = 16;
 
   private SegmentWarmer() {}

@@ -18,7 +18,8 @@ public final class ReadQueue {
   /** A read's work, or its refusal. */
   public record Entry(long arrivedNanos, Runnable answer, Runnable refuse) {}
 
-  static final long LATE_NANOS = MILLISECONDS.toNanos(12);
+  /** On an event loop, what is left of 20 ms is enough to read a request and to answer it. */
+  static final long LATE_NANOS = MILLISECONDS.toNanos(15);
 
   /** A read that has waited this long lets no more pass. */
   static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
@@ -26,13 +27,18 @@ public final class ReadQueue {
   private final Queue<Entry> prompt = new ArrayDeque<>();
   private final Queue<Entry> late = new ArrayDeque<>();
   private final LoadShedder shedder;
+  private final long lateNanos;
 
   ReadQueue() {
-    this(System.nanoTime(), () -> 0);
+    this(System.nanoTime(), LATE_NANOS, () -> 0);
   }
 
-  /** It sheds nothing until its backlog would take so long to answer. */
-  public ReadQueue(long nowNanos, LongSupplier toleratedNanos) {
+  /**
+   * @param lateNanos a read that has waited so long lets the others pass
+   * @param toleratedNanos it sheds nothing until its backlog would take so long to answer
+   */
+  public ReadQueue(long nowNanos, long lateNanos, LongSupplier toleratedNanos) {
+    this.lateNanos = lateNanos;
     shedder = new LoadShedder(nowNanos, toleratedNanos);
   }
 
@@ -46,7 +52,7 @@ public final class ReadQueue {
     if (size() == 0) {
       return null;
     }
-    while (!prompt.isEmpty() && longestWait(prompt, nowNanos) > LATE_NANOS) {
+    while (!prompt.isEmpty() && longestWait(prompt, nowNanos) > lateNanos) {
       late.add(prompt.remove());
     }
     Queue<Entry> oldest = late.isEmpty() ? prompt : late;

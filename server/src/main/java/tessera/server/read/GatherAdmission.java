@@ -46,6 +46,9 @@ final class GatherAdmission {
   /** Of many partitions, one is often just too slow for a second or two. That passes by itself. */
   private static final long TOLERATED_BACKLOG_NANOS = MILLISECONDS.toNanos(400);
 
+  /** Sooner than on a loop, since its asks are still to come. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(12);
+
   // A spell that lasts so long, with no such break, is an overload.
   private static final long LONGEST_SPELL_NANOS = MILLISECONDS.toNanos(3500);
   private static final long BREAK_NANOS = SECONDS.toNanos(1);
@@ -70,7 +73,7 @@ final class GatherAdmission {
     this.clock = clock;
     this.stepNanos = clock.getAsLong();
     this.shrunkNanos = stepNanos;
-    this.waiting = new ReadQueue(stepNanos, this::toleratedNanos);
+    this.waiting = new ReadQueue(stepNanos, LATE_NANOS, this::toleratedNanos);
   }
 
   /** For a request that has so many searches out at a time. */

@@ -1,5 +1,6 @@
 package tessera.index.search.facet;
 
+import tessera.index.segment.Segment;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
@@ -130,7 +131,10 @@ final class RunCounter {
     }
     FacetRows own = most == 0 ? null : rows[neediest];
     if (own != null) {
-      own.advance(runs.segment(neediest), table, reader);
+      Segment segment = runs.segment(neediest);
+      for (int steps = segment.cache().searchWeight(); steps > 0; steps--) {
+        own.advance(segment, table, reader);
+      }
     }
   }
 }

@@ -109,8 +109,14 @@ public final class Relevance {
   }
 
   int valueCount() {
-    return boosts.stream().mapToInt(boost -> boost.holders.valueCount()).sum()
-        + candidates.stream().mapToInt(list -> list.filter().valueCount()).sum();
+    int count = 0;
+    for (Boost boost : boosts) {
+      count += boost.holders.valueCount();
+    }
+    for (Candidates list : candidates) {
+      count += list.filter().valueCount();
+    }
+    return count;
   }
 
   int candidateCount() {
