@@ -58,6 +58,9 @@ It is [the token bucket of the unreleased work](unreleased/the-held-rate.md#back
 and a large merge has up to four at once: its copy, a smaller one's, a checkpoint and the unmapping. Pauses that overlap are now paid for once, so all of them share a third of a core while reads wait, and take all the slack otherwise.
 A file that the log waits for never pauses, and nor does any once nine are lacking, so a replica cannot fall behind by it. The unreleased work's touching of the heap, and its rule for shedding by the mean wait, came back too.
 
+The bucket first held half a second. On a quiet EPYC the shop's replica then answered 6,461 a second flat out, held 55% of that with a p99 of 7.6 ms, and missed 70% with 43 ms and none refused, at 3.7 of its 4 cores. 0.5.0 had 171 ms at 70% of its 5,400, and missed 55% too.
+The slow spells of a large merge last for seconds, so the bucket now holds 3 s. That leaves the share in a lasting overload as it was.
+
 `SCHED_IDLE` would give the slack exactly. But a process without privileges cannot take a thread out of it again, so a hurried copy would stay starved. `sched_yield` at each step would make copies fifteen times as slow on any shared machine. Both were only reasoned.
 
 ### Waiting out a slow second
@@ -138,8 +141,11 @@ Planning merges at every commit takes 1.6%, on the loop.
 | Not warmed | 1.27 | 1.15 | 1.15 | 1.10 | 1.13 |
 | Warmed by 10,600 searches | 1.10 | 1.04 | 1.04 | 1.03 | 1.04 |
 | Warmed by 5,300, once words' forms were cached too | 1.14 | 1.14 | 1.08 | 1.04 | 1.00 |
+| By 3,400, with facets' rows begun sixteen times as soon | 1.15 | 1.14 | 1.08 | 1.09 | 1.02 |
+| **By 3,700, with the rows also written sixteen steps at a time** | 1.11 | 1.10 | 1.05 | 1.07 | 1.03 |
 
-A third of what is left is facets' rows, and a tenth the lists of starts. The unreleased work warmed both harder, for 7%. That was not ported, since a quiet replica has time for all 16,000 of its sample, and those caches were being rewritten.
+The last two had the same 5 s of CPU, on a machine at a load of over 200. Beginning the rows sooner, as the unreleased work did, changed nothing: writing them was still 4% of the next 8,000 searches, since each search wrote one step of 7,000.
+With the last row that is gone from the profile. What is left is matching that the cache had spared, and 2% for the lists of starts, whose own warming was not ported.
 
 ## The collector
 
