@@ -1,7 +1,5 @@
 package tessera.index.search;
 
-import tessera.index.search.request.SearchJson;
-import tessera.index.segment.SegmentCache;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -12,9 +10,11 @@ import tessera.index.io.BackgroundWork;
 import tessera.index.memory.AllocationMeter;
 import tessera.index.search.answer.DeferredHits;
 import tessera.index.search.request.RecentSearches;
+import tessera.index.search.request.SearchJson;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.SegmentCache;
 
 /**
  * Puts {@link RecentSearches} to a segment that is not yet in use, so that they build its tables.

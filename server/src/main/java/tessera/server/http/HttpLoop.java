@@ -35,7 +35,8 @@ public final class HttpLoop extends SingleThreadIoEventLoop {
   private static final ThreadLocal<@Nullable HttpLoop> OF_THREAD = new ThreadLocal<>();
 
   private final HttpLoops group;
-  private final ReadQueue reads = new ReadQueue(System.nanoTime(), ReadQueue.LATE_NANOS, () -> TOLERATED_BACKLOG_NANOS);
+  private final ReadQueue reads =
+      new ReadQueue(System.nanoTime(), ReadQueue.LATE_NANOS, () -> TOLERATED_BACKLOG_NANOS);
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final Queue<Runnable> answersOfOthers = new ConcurrentLinkedQueue<>();

@@ -1,6 +1,5 @@
 package tessera.index.search.facet;
 
-import tessera.index.segment.Segment;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
@@ -10,6 +9,7 @@ import tessera.index.SearchContext;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.Field;
 import tessera.index.search.request.Facet;
+import tessera.index.segment.Segment;
 
 /**
  * Counts the values of {@link DocRuns}: from {@link FacetRows} as far as there are any, and for the
