@@ -55,7 +55,38 @@ Each partition sends all of its best entries, and not its likely share. With man
 
 ## Figures
 
-See below.
+From [`VectorRecall`](../experiments/VectorRecall.java): 250,000 generated titles of the shop workload and 1,000 real queries of WANDS and ESCI, embedded by all-MiniLM-L6-v2. They lie in 16 segments, with 1,976 cells.
+Times are one thread's CPU from a request's bytes to its answer, at a load of 50 to 200 on 32 cores. **They differed up to threefold between runs of one build, so trust the recalls and the ratios within a run.**
+Recall is of the ten nearest, against an exact scan of the same bytes, over 300 queries.
+
+| recall; µs, at a fixed count of entries | 2,000 | 6,000 | 12,000 | 24,000 | exact scan |
+| --- | --- | --- | --- | --- | --- |
+| No filter | 0.884; 520 | 0.940; 520 | 0.958; 1,130 | 0.973; 1,870 | 27,600 |
+| 50% pass | 0.905; 400 | 0.947; 860 | 0.965; 1,940 | 0.974; 3,630 | 19,500 |
+| 5% | 0.944; 1,330 | 0.963; 3,670 | 0.990; 6,020 | 0.997; 10,190 | 6,400 |
+| 0.5% | 0.998; 780 | 0.999; 870 | 0.999; 840 | 0.999; 750 | 940 |
+
+The default effort is three entries for each cell, which is 5,900 here. That is a recall of about 0.94, a little under the 0.95 at which the targets are set.
+
+| change | gain |
+| --- | --- |
+| Past 32 cells fewer entries do, down to a quarter. A fixed count made a filter of 5% pay for recall that nobody asked for. | With the next: 3,800 to 1,200 µs at 5%, and recall from 0.963 to 0.944, beside 0.938 with no filter. At 50%, recall is 0.930. These are of 100 queries. |
+| Scattered entries are fetched 64 at a time (`Estimator`). Their misses had been over half of the profile. | Not timed alone |
+| A cell whose rows mostly pass is read in sequence, without that | 7% with no filter and at 50%, in turns within one JVM |
+| Two rounds of rotation in place of three | 86 to 70 µs to analyse and place a listing, in different runs. Recall was the same. |
+
+Training took 8 to 9 s for 83,000 samples. A merge takes 9 µs for a whole listing, which has 740 bytes with its vector.
+A page of text took 550 to 1,240 µs here. Scoring its window by cosine added nothing that could be told from the noise, and the 100 nearest made it 2,500 to 2,950.
+**So a hybrid page is 2.4 to 4.6 times a page of text, and the target is one.** Over half of that is the scan, at some 100 ns an entry where the spike had 30, on a quieter machine.
+Its profile is flat: a third in the estimate's scalar bit counts and their bounds checks, and the rest in rows, docs and heaps. The spike counted bits with AVX-512, which is the first thing to try.
+
+**Searches with no vector cost what they did.** In step on `shop` at 4M, the commit before took 1,257 µs and this one 1,262, and none of 12,000 answers differed. `bazaar` was not run.
+
+## Tests
+
+`SimilarSearchesTest` adds the field to a catalogue and changes its codebook twice, and puts random searches to the oracle and to partitions. It failed at once when we let the gatherer keep a partition's wrong level.
+`VectorsIT` waits for a real cluster to train by itself, and wants the same answers from every node and from a restore into other partitions. `VectorColumnTest` also passed with SSE alone and with AVX2 alone.
+A fifth of the simulator's layouts have a vector field. Its catalogues have at most 60 listings, so there the levels never cut a scan short.
 
 ## Training
 
@@ -75,4 +106,6 @@ It keeps no state that matters, but for the first recall of a codebook, which a 
 - The comparison with OpenSearch, the run of 4M listings under 60,000 updates a second, and nDCG on WANDS through the product.
 - The nearest go back to ids, and are looked up again for the matches and for the window. Docs would do within one index.
 - Codebooks as files, and a change of codebook that rewrites only the cells.
+- A codebook's centroids, up to 3 MB for each schema that is held, are outside the memory budget. The columns are inside it.
+- The Kafka sink passes vectors on as any JSON, and no test has sent it one. Nor has a follower been run with a vector field outside the simulator.
 - The tutorial has no real model yet.
