@@ -87,6 +87,8 @@ Its profile is flat: a third in the estimate's scalar bit counts and their bound
 `SimilarSearchesTest` adds the field to a catalogue and changes its codebook twice, and puts random searches to the oracle and to partitions. It failed at once when we let the gatherer keep a partition's wrong level.
 `VectorsIT` waits for a real cluster to train by itself, and wants the same answers from every node and from a restore into other partitions. `VectorColumnTest` also passed with SSE alone and with AVX2 alone.
 A fifth of the simulator's layouts have a vector field. Its catalogues have at most 60 listings, so there the levels never cut a scan short.
+With the field in every layout, 130 seeds of `cluster` and 48 of `partitions` passed, with 36 changes of codebook and 10,600 searches by vector.
+Once, outside the suite, two partitions took two codebooks of 2.3 MB in turn, for 4,096 dimensions. Each was in force some 6 s after it was logged, and all six nodes gave one answer.
 
 ## Training
 

@@ -38,6 +38,7 @@ public final class ClusterSimulation {
                   "formats raised",
                   "schemas widened",
                   "re-indexes",
+                  "searches by vector",
                   "changes of synonyms",
                   "version floors raised",
                   "merges replayed",
