@@ -103,7 +103,8 @@ A client that merely repeats itself shares nothing, so no benchmark is flattered
 | The shoppers' p99, ms | 516, 267 | 28, 23 |
 | Cores in HTTP threads | 2.02, 1.67 | 1.64, 1.46 |
 
-That first version shared only 40% of the flood, since a query cooled whenever a snapshot outlasted its answer. It now stays hot for 250 ms.
+That first version shared only 40% of the flood. I guessed that a query cooled whenever a snapshot outlasted its answer, and let it stay hot for 250 ms. The real cause was that its answer, of 31 KB, was too large to be kept.
+Four hot answers of up to 256 KB now are. On 150,000 listings that took the share from 14% to 96%, and the flood's median from 1.8 ms to 0.8.
 **On ordinary traffic it gains nothing:** flat out, 34 of 54,000 searches were shared.
 
 ### The profile

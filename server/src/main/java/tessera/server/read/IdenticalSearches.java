@@ -28,6 +28,11 @@ final class IdenticalSearches {
   private static final int MOST_REQUEST_BYTES = 4 << 10;
   private static final int MOST_KEPT_BYTES = 16 << 10;
 
+  /** So many larger answers are kept too, if they are hot. */
+  private static final int LARGE_SLOTS = 4;
+
+  private static final int MOST_LARGE_BYTES = 256 << 10;
+
   /** How long a hot request's answer serves, and how long the request stays hot. */
   private static final long SERVING_NANOS = MILLISECONDS.toNanos(50);
 
@@ -92,6 +97,7 @@ final class IdenticalSearches {
   }
 
   private final AtomicReferenceArray<@Nullable Run> runs = new AtomicReferenceArray<>(SLOTS);
+  private final AtomicReferenceArray<@Nullable Run> large = new AtomicReferenceArray<>(LARGE_SLOTS);
   private final ReadDeadlines deadlines;
 
   IdenticalSearches(ReadDeadlines deadlines) {
@@ -164,8 +170,14 @@ final class IdenticalSearches {
   private void end(int slot, Run run, @Nullable Response response, Pages pages) {
     run.endNanos = System.nanoTime();
     boolean isWanted = run.isHot || run.endNanos - run.startNanos > COSTLY_NANOS;
-    if (response == null || !isWanted || response.length() > MOST_KEPT_BYTES) {
+    int mostBytes = run.isHot ? MOST_LARGE_BYTES : MOST_KEPT_BYTES;
+    if (response == null || !isWanted || response.length() > mostBytes) {
       runs.compareAndSet(slot, run, null);
+    } else if (response.length() > MOST_KEPT_BYTES) {
+      Run displaced = large.getAndSet(slot % LARGE_SLOTS, run);
+      if (displaced != null) {
+        runs.compareAndSet(displaced.request.slot(), displaced, null);
+      }
     }
     boolean isCopied = run.isHot || runs.get(slot) == run;
     run.ended.complete(
