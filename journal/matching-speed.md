@@ -4,7 +4,7 @@
 
 With [one kernel](page-executor.md) and [segment 6](segment-six.md), finding the matches was still 55% of a search on `shop` and half on `bazaar`: look-ups, opening lists, plans, the sieve, the grader and filters. The aim was a third of that.
 
-**It is missed. Matching is 1.5 times as fast on `bazaar`, and about 1.07 on `shop`.** Whole searches gain 1.19 and 1.06 times, with the same answers. On `shop` the gain needs repeated queries, and a new one is 8% slower.
+**It is missed. Matching is 1.5 times as fast on `bazaar`, and 1.13 on `shop`.** Whole searches gain 1.22 and 1.06 times, with the same answers. On `shop` the gain needs repeated queries, and a new one with all its words is 9% slower.
 
 ## How it was measured
 
@@ -38,30 +38,32 @@ A level that is recalled opens no list. `PackedMatches` takes about two bytes a 
 
 **Bits for segments.** Each term, form and word knows which segments may have it, so most young segments are ruled out before anything is opened.
 
-**`Quorum`** lists a large level by bitmaps alone, for counts and sorts that need no grade.
+**`Quorum`** lists a large level by bitmaps alone, for counts and sorts that need no grade. Its gain was not timed.
 
 | µs a search | `shop`, before | after | `bazaar`, before | after |
 | --- | --- | --- | --- | --- |
-| Settling | | 5 | 4 | 173 |
-| The cache | 3 | 12 | 6 | 35 |
-| Look-ups, and opening lists | 52 | 42 | 277 | 200 |
-| Completions and typos | 32 | 31 | 72 | 74 |
-| Sieve | 86 | 83 | 619 | 295 |
-| Grader | 85 | 96 | 801 | 330 |
-| Plans, levels and tiers | 87 | 108 | 238 | 210 |
-| Plain lists, filters and deletes | 137 | 75 | 183 | 161 |
-| **Matching** | **484** | **452** | **2,199** | **1,479** |
-| The whole search | 925 | 872 | 4,191 | 3,535 |
-| Searches before; timed | 60,000 | 25,000 | 22,000 | 10,000 |
+| Settling | | 3 | 2 | 106 |
+| The cache | 3 | 7 | 8 | 30 |
+| Look-ups, and opening lists | 43 | 39 | 196 | 160 |
+| Completions and typos | 30 | 25 | 56 | 57 |
+| Sieve | 73 | 62 | 527 | 268 |
+| Grader | 67 | 74 | 651 | 268 |
+| Plans, levels and tiers | 71 | 85 | 199 | 206 |
+| Plain lists, filters and deletes | 120 | 64 | 154 | 112 |
+| **Matching** | **407** | **359** | **1,792** | **1,209** |
+| The whole search | 729 | 686 | 2,867 | 2,349 |
+| Its p99 | 3,203 | 3,054 | 13,103 | 11,574 |
+
+"Before" is the same tree with just these changes taken out. `shop` had 20,000 searches after 55,000 others, and `bazaar` 8,000 after 22,000.
 
 | whole searches, by their text | `shop`: share | before | after | `bazaar`: share | before | after |
 | --- | --- | --- | --- | --- | --- | --- |
-| New, with all its words | 15% | 1,099 | 1,188 | 35% | 4,741 | 4,267 |
-| New, and gives up words | 7% | 2,254 | 2,238 | 9% | 7,067 | 6,050 |
-| Seen, with all its words | 36% | 892 | 768 | 21% | 4,480 | 2,939 |
-| Seen, and gives up words | 7% | 1,529 | 1,267 | 3% | 7,041 | 4,043 |
+| New, with all its words | 16% | 866 | 945 | 34% | 3,042 | 2,669 |
+| New, and gives up words | 7% | 1,815 | 1,839 | 10% | 5,533 | 4,772 |
+| Seen, with all its words | 36% | 678 | 571 | 21% | 2,910 | 1,699 |
+| Seen, and gives up words | 7% | 1,225 | 983 | 3% | 5,275 | 2,961 |
 
-Those with one word, or that are being typed, are level. So settling alone gives about 1.11 on new queries of `bazaar`, and the cache the rest.
+Those with one word, or that are being typed, are about level. So settling gives about 1.14 on new queries of `bazaar`, and the cache the rest.
 
 ## Each step
 
@@ -72,10 +74,12 @@ Those with one word, or that are being typed, are level. So settling alone gives
 | Bringing in the lines of several steps of the sieve at once | 1.01, with caches off | Not run alone | Built in place of the loads of each step's ends. Within the noise. |
 | Reading a bitmap's headline bits only for its members | Worse: 28 µs in place of 20 | | Dropped |
 | Plain words take the old plan at first sight, and a level only after that | 1.02, not 1.06 | | Dropped. The second search pays in full, and the cache of pairs is left cold. |
-| `BestBeyond`, no table for a few look-ups in `DocMarks`, and the first round's depth from the matches seen | Not timed apart | The same ratio as without | Built. Searches with many matches had graded 2,600 to 3,700 to count 1,000. |
+| `BestBeyond`, no table for a few look-ups in `DocMarks`, and the first round's depth from the matches seen | 1.06 in all | 1.22 in all | Built. Searches with many matches had graded 2,600 to 3,700 to count 1,000. |
 | [Probing the other lists](../experiments/in-step/probe-chain.patch) for a thin lead's members, in place of planes | 1.01 | 0.99 | Dropped. It wins for one list, and loses for a union of several. |
 | A query of one word as a level too, so that it can be recalled | 0.95 on those queries | 0.97 | Dropped. Reading one union costs less than unpacking a level. |
 | A filter's keywords looked up once for all plans, and settling that tests the other lists first | Not timed apart | Not timed apart | Built |
+| Rests five times as long | | 1.00 | Dropped |
+| Reading a level whole up to 2,000 matches, not 6,000 | 1.02, but 1.01 where it changes nothing | | Dropped, as within the noise |
 | Hiding all segments under 4,096 docs | 1.09 | 1.07 | The bound for any work on young segments. Look-ups are a quarter to two fifths of it. |
 
 ## Why `shop` gains so little
