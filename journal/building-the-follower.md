@@ -56,9 +56,13 @@ The scenario of four pairs of layouts passed at its first run. About 230 seeds o
 - **A partition could not be recovered.** `GroupAgreement` answers a partition only while the primary has no attempt open, and a follower's primary waited for its vote for ever. It now withdraws an attempt when a builder has been silent for a second.
 - **A new follower was an owner for one record.** Its log began with the configuration and then the turn, and a replica that had committed just the first passed for the owner of timeline 0. The turn now comes first.
 
+After those mends, 160 seeds of other layouts passed: all six pairs of 1, 2 and 4 partitions, with 63 promotions. So did 100 seeds of the usual mix, with 77. Real processes went from 1 to 2 and from 2 to 1 under the checker, with 3,000 listings.
+No time or rate of a change of layout has been measured.
+
 ## Wrong guesses
 
 - **"The exporter never ships the release, since a cluster that follows exports nothing."** That check runs for each request, and a stream that is open is fed at each commit. The follower copied the release as a record, went to the next timeline as a follower, and no cluster took writes. Every first run of a promotion ended so. A stream now stops before a release.
+- **Three weakenings were not caught at first.** The mutation test builds a parameterized scenario with its fields' defaults, which is one partition, where a follower has no rounds. And two parts of one name did no harm in a scenario that only counted listings. Each now has a scenario of its own.
 - **A vouch of an earlier timeline** stayed at the head of its queue for ever, so a cluster that had been promoted and had handed back refused reads 5 s later. Only the third change of places in one scenario showed it.
 - **A forced recovery of a follower voids its fence.** That is safe, but a takeover in doubt counts as forced too, and the old owner may have released: then neither would ever take writes. The jump above replaced it.
 - **Only a forced recovery that finds the fence in its log can have lost a `TAKE`.** A node of the old owner that has not yet heard of the release could ship the fence again. So the doubt stays until a `TAKE`, or until the owner has vouched to this very primary.
