@@ -49,6 +49,8 @@ So the vouch itself now says that it is a follower's (`FreshnessProof.ofCopies`)
 
 The other failures of those seeds were plain: asks between partitions compared a token's id with the node's cluster id, and `at` called a snapshot that the follower had skipped invalid. It is now `snapshot_expired`.
 
+One later seed seemed to leave a follower stuck for good. The fault was the simulator's: a link throttled to 5 kB/s for 5 s had queued packets until 140 s after it was healed. That queue now holds 10 s at most.
+
 A seed took about 7 s of a crowded core, so CI runs four for each core.
 
 ## The source's addresses

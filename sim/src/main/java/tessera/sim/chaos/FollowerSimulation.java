@@ -177,7 +177,7 @@ public final class FollowerSimulation {
       case 1 -> network.hold(chosen);
       case 2 -> network.drop(chosen.and(_ -> dice.chance(0.2)));
       case 3 -> network.reorder(chosen.and(_ -> dice.chance(0.3)), dice.millis(2, 3_000));
-      case 4 -> network.throttle(chosen, dice.spread(2_000, 200_000));
+      case 4 -> network.throttle(chosen, dice.spread(2_000, 200_000), Duration.ofSeconds(10));
       default -> network.slow(chosen, dice.millis(20, 2_000));
     };
   }

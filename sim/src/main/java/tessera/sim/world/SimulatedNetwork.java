@@ -315,11 +315,19 @@ public final class SimulatedNetwork {
    * Makes the packets share one link of this many bytes a second, of batches, records and files.
    */
   public Rule throttle(Predicate<Packet> chosen, long bytesPerSecond) {
+    return throttle(chosen, bytesPerSecond, Duration.ofNanos(Long.MAX_VALUE));
+  }
+
+  /** The same, but it drops what would queue for longer, and so outlast the rule by as much. */
+  public Rule throttle(Predicate<Packet> chosen, long bytesPerSecond, Duration longestQueue) {
     long[] freeNanos = {0};
     return new Rule(
         chosen,
         (_, packet) -> {
           long busyNanos = packet.payloadBytes() * 1_000_000_000 / bytesPerSecond;
+          if (Math.max(0, freeNanos[0] - world.nanos()) + busyNanos > longestQueue.toNanos()) {
+            return;
+          }
           freeNanos[0] = Math.max(freeNanos[0], world.nanos()) + busyNanos;
           if (packet.message().channel() == Message.Channel.WRITES) {
             crossings.put(
