@@ -55,7 +55,7 @@ def test(c):
     c.node(primary)
     c.node(second)
     until(lambda: c.view(primary).get("waiting_for") == [lost] and c.status(second), 90, "the cluster to wait")
-    recover = c.spawn("recover", ["recover", "--to", c.to(primary), "--accept-data-loss"])
+    recover = c.spawn("recover", ["recover", "--to", c.to(primary), "--accept-data-loss", "--give-up", "last-batches"])
     if until(lambda: c.try_write(primary, [{"delete": {"id": "k1"}}])[0] == 200, 120):
         return False, "deletes are taken"
     if recover.poll() is not None and "takeover was given up" not in c.log("recover"):
@@ -63,4 +63,5 @@ def test(c):
     return True, "two minutes after `recover` no delete is taken. " + c.log("recover")
 
 
-main(test)
+if __name__ == "__main__":
+    main(test)

@@ -22,6 +22,7 @@ The poll, the fence and the next epoch so see one log, and have nothing to disag
 
 It cuts unasked only if the coordinators list the holder's disk as the last primary's. Otherwise the operator must add `--give-up last-batches`.
 The objection of an old copy remains in one form: the copy was taken while that very batch was in flight, all its standbys are lost, and it fits no new one. Such a copy has lost all later writes anyway, and this is the loss of one taken a moment earlier.
+That did not stand. A tester [lost an acknowledged batch so](old-copy-drops-acknowledged-batch.md), and now the operator must always name it.
 
 **Test.** Two scenarios of `RecoveryPastCommitLimitTest`, a weakening, and `known-issues/run recovery-keeps-batch-over-quota`.
 

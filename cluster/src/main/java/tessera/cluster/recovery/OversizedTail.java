@@ -20,8 +20,8 @@ import tessera.store.id.LogId;
 
 /**
  * Frees a forced recovery from records that this node logged past its commit limit, and that fit no
- * standby. It never committed them itself, so they go unasked if no other node has led since.
- * Otherwise this may be the last copy of an acknowledged write, and the operator must name it.
+ * standby. The operator must name them, since this may be the last copy of an acknowledged write: a
+ * later primary may have committed it, or this one, if its disk is an old copy.
  */
 final class OversizedTail {
   private static final Logger LOG = LoggerFactory.getLogger(OversizedTail.class);
@@ -82,24 +82,16 @@ final class OversizedTail {
 
   private void end(LogId counted, Runnable ifDropped, Consumer<String> ifKept) {
     context.transitions().stepDown("no standby has room for the records after " + counted);
-    if (wasLastToLead() || mayGiveUp.contains(NAME)) {
-      LOG.warn(
-          "Dropping the records after {}, which this node logged and never committed", counted);
+    if (mayGiveUp.contains(NAME)) {
+      LOG.warn("An operator gives up the records after {}", counted);
       log.truncateAfter(counted.position());
       ifDropped.run();
     } else {
       ifKept.accept(
-          "no standby has room for the last batches in the log of %s, which a later primary may have acknowledged. Add space and try again; or, to go on without them, add %s"
+          "no standby has room for the last batches in the log of %s, which may have been acknowledged. Add space and try again; or, to go on without them, add %s"
               .formatted(
                   self.name(),
                   ForcedRecovery.option(Stream.concat(mayGiveUp.stream(), Stream.of(NAME)))));
     }
-  }
-
-  private boolean wasLastToLead() {
-    return self.roster().members().stream()
-        .limit(1)
-        .anyMatch(
-            last -> last.diskId() == self.member().diskId() && !self.roster().listsOnlyADisk());
   }
 }

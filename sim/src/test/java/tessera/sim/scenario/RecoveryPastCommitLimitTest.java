@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static tessera.sim.cluster.Cluster.carrying;
@@ -65,16 +66,37 @@ class RecoveryPastCommitLimitTest extends Scenario {
   }
 
   @Test
-  void itIsDroppedIfItFitsNoStandbyAndNoOtherNodeHasLed() {
+  void ifItFitsNoStandbyTheOperatorMustNameIt() {
     startWithASmallMargin();
     stopThePrimaryWithABatchPastItsLimit(2000);
     Stream.of(s1, s2, s3).forEach(Machine::kill);
     r.disk().setQuota(200 << 10);
     boot(p, r);
 
-    recoverWithout(p, s1, s2, s3);
+    assertGoesOnlyOnceNamed(s1, s2, s3);
+  }
 
-    assertGoesOnWithoutTheBatch();
+  @Test
+  void anOldCopyOfTheLastPrimaryMayHoldItsLastCopy() {
+    startWithASmallMargin();
+    r.kill();
+    var acks = drop(sentTo(p).and(carrying(Ack.class)));
+    var written = p.call(node -> node.write(largeBatch(2000), null));
+    cluster.runFor(ofMillis(300));
+    batch = p.store().log().last();
+    var old = p.backup();
+    acks.lift();
+    assertThat(cluster.await(written)).isInstanceOf(Saved.class);
+    Stream.of(s1, s2, s3).forEach(Machine::kill);
+    p.rollBack(old);
+    r.disk().setQuota(200 << 10);
+    boot(p, r);
+
+    assertIsKeptWithout(s1, s2, s3);
+
+    r.disk().makeRoom();
+    recoverWithout(p, s1, s2, s3);
+    assertRecoversWith("k0");
   }
 
   @Test
@@ -88,20 +110,26 @@ class RecoveryPastCommitLimitTest extends Scenario {
     s1.disk().setQuota(200 << 10);
     boot(p, s1);
 
+    assertGoesOnlyOnceNamed(s2, s3, r);
+  }
+
+  private void assertIsKeptWithout(Machine... lost) {
     assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> recoverWithout(p, s2, s3, r))
+        .isThrownBy(() -> recoverWithout(p, lost))
         .withMessageContaining("last-batches");
     assertThat(p.store().log().lastCountedUpTo(batch)).isLessThan(batch);
     assertThat(p.store().log().contains(batch)).isTrue();
-
-    cluster.await(
-        p.call(
-            service ->
-                service.forceRecovery(Set.of(r.name(), s2.name(), s3.name(), "last-batches"))));
-    assertGoesOnWithoutTheBatch();
   }
 
-  private void assertGoesOnWithoutTheBatch() {
+  private void assertGoesOnlyOnceNamed(Machine... lost) {
+    assertIsKeptWithout(lost);
+
+    Set<String> givenUp =
+        Stream.concat(Stream.of(lost).map(Machine::name), Stream.of("last-batches"))
+            .collect(toSet());
+    cluster.await(p.call(service -> service.forceRecovery(givenUp)));
+    byte[] delete = "{\"delete\":{\"id\":\"none\"}}".getBytes(UTF_8);
+    assertThat(cluster.await(p.call(node -> node.write(delete, null)))).isInstanceOf(Saved.class);
     cluster.runFor(A_WHILE);
     assertThat(cluster.await(cluster.put(p, W))).isInstanceOf(Saved.class);
     assertThat(cluster.holds(p, "first")).isTrue();
