@@ -239,6 +239,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Review of the tests that were changed for 0.5.0](review-of-tests-changed-for-0.5.0.md)
 - [The last check of 0.5.0](final-check-of-0.5.0.md)
 - [Trying to break the fixes of the losses](testing-the-fixes-of-losses.md)
+- [Testing the health policy](testing-the-health-policy.md)
 
 ## Reports of runs
 

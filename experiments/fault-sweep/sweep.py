@@ -508,7 +508,7 @@ def run_case(c, load, case):
         began, clock = now(), time.strftime("%T")
         until(lambda: now() - QUIET > max([began + case.limit] + [t.ended for t in failures()]), case.limit + OVERTIME)
         dropped, lifted = dropped_packets(), now()
-    whole = until(lambda: c.ended() or is_whole(c), HEALING) and not c.ended()
+    whole = bool(until(lambda: c.ended() or is_whole(c), HEALING)) and not c.ended()
     healed = now()
     time.sleep(1)
     late = collections.Counter("%s at %s: %s" % (t.kind, t.node, t.failure) for t in failures() if began + case.limit < t.sent < lifted)

@@ -71,6 +71,7 @@ public final class HealthPolicy {
   private Condition condition = Condition.STRAINED;
   private Duration patience = BETWEEN_POLLS;
   private boolean asking;
+  private boolean isSlow;
   private long gaveWayAt = -LATELY.toNanos();
 
   /** What a step took on most of the peers, at the last poll. */
@@ -156,9 +157,12 @@ public final class HealthPolicy {
     return condition;
   }
 
-  /** Whether it has withdrawn, and its machine is so slow that no write should wait for it. */
+  /**
+   * Whether its machine is so slow that no write should wait for it. That holds from when it
+   * withdraws until it is quick, even if it must serve again, as it does during a takeover.
+   */
   public boolean isSlow() {
-    return rotation.leftBecause().isPresent() && !ofPace().isEasy();
+    return isSlow;
   }
 
   /** What it tells a node that asks, which may be {@code comparing} itself with this one. */
@@ -229,6 +233,7 @@ public final class HealthPolicy {
     }
     Strain strain = worstStrain();
     rotation.tick(strain, freshness.isServing(), isLagging());
+    isSlow = (isSlow || rotation.leftBecause().isPresent()) && !ofPace().isEasy();
     linkHandovers.tick();
     if (succession != null) {
       succession.tick();

@@ -66,11 +66,9 @@ final class Rotation {
     }
   }
 
-  /** A node that {@code isStarved} would serve shoppers worse than even a strained one does. */
+  /** A node that {@code isStarved} would serve shoppers worse than any that is ready. */
   void compare(Strain strain, boolean isStarved, List<NodeReport> others) {
-    Condition enough = isStarved ? Condition.STRAINED : Condition.FIT;
-    long fit =
-        others.stream().filter(other -> other.health().condition().compareTo(enough) >= 0).count();
+    long fit = others.stream().filter(other -> isStarved ? isReady(other) : isFit(other)).count();
     if (2 * fit < others.size()) {
       catchingUp = false;
       comeBack("most other nodes are no better off");
@@ -88,6 +86,16 @@ final class Rotation {
           fit,
           others.size());
     }
+  }
+
+  private static boolean isFit(NodeReport other) {
+    return other.health().condition() == Condition.FIT;
+  }
+
+  private static boolean isReady(NodeReport other) {
+    return other.serving()
+        && other.health().unready() == null
+        && other.health().condition() != Condition.WITHDRAWN;
   }
 
   private void comeBack(String why) {

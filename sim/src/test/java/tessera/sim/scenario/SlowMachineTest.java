@@ -117,6 +117,23 @@ class SlowMachineTest extends PartitionScenario {
   }
 
   @Test
+  void norIfItIsBackInTheRotationSinceTheOthersAreStrained() {
+    settle(4, 1);
+    Machine slow =
+        cluster.standbys().stream().min(Comparator.comparing(Machine::name)).orElseThrow();
+    Slowness.SYNCS.strike(cluster, slow);
+    putFor(ofSeconds(4));
+    cluster.machines().forEach(each -> each.service().watch(FakeFront.shedding()));
+    putFor(ofSeconds(4));
+    assertThat(slow.service().unready()).isEmpty();
+
+    p.kill();
+    cluster.awaitPrimaryOtherThan(p);
+
+    assertThat(cluster.primary()).as("the primary").isNotEqualTo(slow);
+  }
+
+  @Test
   void whenAllDisksAreSlowNobodyMoves() {
     norWhenAllAreSlowInAnotherWay(Slowness.SYNCS);
   }
@@ -249,6 +266,20 @@ class SlowMachineTest extends PartitionScenario {
       putFor(ofMillis(250));
       assertThat(s1.service().unready()).as("why it is not ready").contains("is short of CPU");
     }
+  }
+
+  @Test
+  void butItComesBackIfNoOtherIsReady() {
+    settle(4, 1);
+    Slowness.CPU.strike(cluster, s1);
+    putFor(ofSeconds(4));
+    var cold = new FakeFront();
+    cold.warm = false;
+
+    List.of(p, s2, s3).forEach(each -> each.service().watch(cold));
+    putFor(ofSeconds(2));
+
+    assertThat(s1.service().unready()).as("why it is not ready").isEmpty();
   }
 
   @Test
