@@ -9,7 +9,7 @@ import signal
 import subprocess
 
 from recovery_keeps_batch_over_quota import QUOTA
-from rig import CONTROL, CannotTell, main, tessera, until
+from rig import CONTROL, CannotTell, main, say, tessera, until
 
 
 def empty(c, name):
@@ -39,8 +39,8 @@ def test(c):
     for name in standbys:
         resize(c, name, "200m")
     token = written.result()["token"]
-    if c.leader("primary") != primary:
-        raise CannotTell("another node has led, as on a busy machine")
+    say("acknowledged under", c.leader("primary"), "and copied from", primary)
+    until(lambda: c.leader("primary") == primary or c.call(primary, "POST", "/v1/cluster/handover", {"successor": primary})[0] == 200, 90, "a handover")
 
     c.kill(*c.names)
     for name in (primary, second):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Cases of slowness for sweep.py, with its options. Each prints when every node changed its role or readiness.
 
-The record is checked as in sweep.py. The machine may be crowded, so the limits on time are loose.
+The record is checked as in sweep.py. Only the slow node is excused, so a case that kills another may be called late for that alone.
 """
 import contextlib
 import os

@@ -24,6 +24,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.store.config.Tuning;
 import tessera.store.id.LogId;
+import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
 
 /** A later primary may have committed what an old one holds past its limit. */
@@ -129,7 +130,8 @@ class RecoveryPastCommitLimitTest extends Scenario {
             .collect(toSet());
     cluster.await(p.call(service -> service.forceRecovery(givenUp)));
     byte[] delete = "{\"delete\":{\"id\":\"none\"}}".getBytes(UTF_8);
-    assertThat(cluster.await(p.call(node -> node.write(delete, null)))).isInstanceOf(Saved.class);
+    WriteOutcome atOnce = cluster.await(p.call(node -> node.write(delete, null)));
+    assertThat(atOnce).isInstanceOf(Saved.class);
     cluster.runFor(A_WHILE);
     assertThat(cluster.await(cluster.put(p, W))).isInstanceOf(Saved.class);
     assertThat(cluster.holds(p, "first")).isTrue();
