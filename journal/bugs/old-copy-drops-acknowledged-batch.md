@@ -6,8 +6,10 @@
 `recover --accept-data-loss` succeeded, and none of the batch was left. Its token got `write_lost`, so no answer was wrong.
 But that command gives up only what the lost nodes alone had. This write was on a running node, and a larger quota would have saved it.
 
+The second run lost it in the same way, after another node had acknowledged the batch and handed the role back.
+
 **Cause.** `OversizedTail` cut the log unasked if the coordinators listed the holder's disk as the last primary's, since that primary would have raised its commit limit before it acknowledged anything.
-An old copy has the same disk id and an old limit. The hole was also wider than was thought, by reading: a copy of a stopped node would do, if another node then committed the batch and the first led again later.
+An old copy has the same disk id and an old limit. The hole was also wider than was thought: a copy of a stopped node would do, if another node then committed the batch and the first led again later.
 
 | option | verdict |
 | --- | --- |
