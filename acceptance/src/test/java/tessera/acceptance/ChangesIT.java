@@ -130,6 +130,41 @@ class ChangesIT {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theFeedGoesOnPastNewFieldsUnlessOneRoundsStoredValues(int partitions) throws Exception {
+    try (var bed = new Testbed(directory.resolve("bed"), partitions, 1, Testbed.limits(15, 300, 0));
+        Tessera tessera = Tessera.connect(bed.addresses());
+        var client = new NodeClient(bed.addresses()[0])) {
+      String node = bed.addresses()[0];
+      Path changes = directory.resolve("changes.ndjson");
+      Path saved = directory.resolve("token");
+      bed.commit(
+          """
+          {"put":{"id":"a","grams":"heavy","props.plug":"EU","look":[0.5,0.25]}}
+          """);
+      String first = new Mirror(tessera, Query.all()).token;
+      tessera(0, "schema", "add", "grams", "--type", "integer", "--to", node);
+      tessera(0, "schema", "add", "props", "--type", "attributes", "--to", node);
+      bed.commit("{\"patch\":{\"id\":\"a\",\"stock\":1}}");
+      Map<String, Listing> before = new Mirror(tessera, Query.all()).listings;
+
+      // The command and other clients take each other's tokens.
+      tessera(0, "export", changes, "--since", first, "--save-token", saved, "--to", node);
+      String second = Files.readString(saved).strip();
+      assertThat(since(node, second, Testbed.fresh()).status()).isEqualTo(200);
+      assertThat(changes).content().contains("heavy");
+      assertThat(client.write(Files.readString(changes)).status()).isEqualTo(200);
+      assertThat(new Mirror(tessera, Query.all()).listings).isEqualTo(before);
+
+      tessera(0, "schema", "add", "look", "--type", "vector", "--dimensions", 2, "--to", node);
+      assertThat(since(node, second, Testbed.fresh()).code()).isEqualTo("snapshot_expired");
+      String third = new Mirror(tessera, Query.all()).token;
+      tessera(0, "schema", "add", "colour", "--type", "keyword", "--to", node);
+      assertThat(since(node, third, Testbed.fresh()).status()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 1", "3, 2"})
   void aRestoredClusterGivesNoPartOfTheChanges(int partitions, int restored) throws Exception {
     Path shelf = directory.resolve("backups");
@@ -148,7 +183,9 @@ class ChangesIT {
               .collect(joining("\n")));
       cursorsAndRefusals(bed.addresses(), mirror.token);
       tessera(0, "backup", "take", "--to", node, "--dir", shelf);
-      bed.commit("{\"put\":{\"id\":\"lost\"}}");
+      for (int i = 0; i < 5; i++) {
+        bed.commit("{\"put\":{\"id\":\"lost%d\"}}".formatted(i));
+      }
       lost = new Mirror(tessera, Query.all()).token;
     }
 
@@ -166,6 +203,7 @@ class ChangesIT {
           "--partitions=" + restored);
       String node = BackupIT.addresses(next).getLast();
       assertThat(since(node, lost, Testbed.fresh()).code()).isEqualTo("write_lost");
+      assertThat(tessera(1, "export", "--since", lost, "--to", node)).contains("write_lost");
       try (Tessera tessera = Tessera.connect(node);
           var client = new NodeClient(node)) {
         if (restored != partitions) {

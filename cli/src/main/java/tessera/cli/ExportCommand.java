@@ -122,7 +122,9 @@ final class ExportCommand implements Callable<Integer> {
     var progress = new Progress(spec.commandLine().getErr());
     try (var cluster = ClusterConnection.to(target)) {
       Tessera tessera = cluster.tessera();
-      Page chosen = tessera.search(selection.onTerms(Query.all().limit(0).countUpTo(0)));
+      // With the token, a restore that gave up its writes shows as write_lost.
+      Query probe = Query.all().limit(0).countUpTo(0).with("token", since);
+      Page chosen = tessera.search(selection.onTerms(probe));
       long snapshot = chosen.snapshot();
       Query query =
           selection.query(words, cluster.schema()).at(snapshot).with("token", chosen.token());
@@ -145,12 +147,13 @@ final class ExportCommand implements Callable<Integer> {
       }
       int count =
           parts != null ? parts : Math.clamp(tessera.replicas().size(), 1, MAX_DEFAULT_PARTS);
+      var lines = new JsonLines(cluster.schema(), misfits);
       var exporter =
           new Exporter(
               tessera,
               since != null
-                  ? ExportLayout.ofChanges()
-                  : ExportLayout.of(layout, new JsonLines(cluster.schema(), misfits), columns),
+                  ? ExportLayout.ofChanges(lines)
+                  : ExportLayout.of(layout, lines, columns),
               progress);
       long listings = exporter.run(query, floor, count, output);
       if (tokenFile != null) {

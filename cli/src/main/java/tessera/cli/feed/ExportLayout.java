@@ -65,19 +65,15 @@ public record ExportLayout(
   }
 
   /** Changes, as the lines of a batch that would make them. */
-  public static ExportLayout ofChanges() {
+  public static ExportLayout ofChanges(JsonLines lines) {
     return new ExportLayout(
         "",
-        changes -> changes.stream().map(ExportLayout::operation).collect(joining()),
+        changes -> changes.stream().map(lines::operation).collect(joining()),
         row -> row + "\n",
         "",
         "",
         "",
         CutPoints.IN_A_LINE);
-  }
-
-  private static String operation(Listing change) {
-    return (change.isDeleted() ? "{\"delete\":" : "{\"put\":") + change + "}\n";
   }
 
   private static String joined(List<Listing> listings, JsonLines lines, String separator) {

@@ -1,6 +1,7 @@
 package tessera.cli.feed;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,20 @@ public final class JsonLines {
       return with(line, MetadataMembers.VERBATIM, "true");
     }
     return marked(line);
+  }
+
+  /** A change as a batch's line, which names the members that would be refused or misread. */
+  String operation(Listing change) {
+    if (change.isDeleted()) {
+      return "{\"delete\":" + change + "}\n";
+    }
+    List<String> misfits = new ArrayList<>(misfitsIn(change).keySet());
+    if (schema.fields().stream().anyMatch(field -> field.type() == FieldType.ATTRIBUTES)) {
+      change.json().propertyNames().stream().filter(this::isUnderAttributes).forEach(misfits::add);
+    }
+    String put = "{\"put\":" + change + "}";
+    return (misfits.isEmpty() ? put : with(put, "misfits", Json.MAPPER.writeValueAsString(misfits)))
+        + "\n";
   }
 
   String marked(String line) {

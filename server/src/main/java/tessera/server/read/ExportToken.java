@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.HexFormat;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.store.id.Token;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -27,12 +29,16 @@ record ExportToken(Token snapshot, String selection) {
     return new ExportToken(Token.parse(text.substring(0, end)), text.substring(end));
   }
 
-  /** The parts of one export have the same, so that their number may change. */
+  /**
+   * The parts of one export have the same, so that their number may change. Clients differ in which
+   * options for words they send, and those select nothing by themselves.
+   */
   static String selectionOf(ObjectNode members, @Nullable String misfits) {
-    ObjectNode selecting = Json.MAPPER.createObjectNode().setAll(members).without("part");
+    ObjectNode selecting = Json.MAPPER.createObjectNode().setAll(members);
+    selecting.remove(List.of("part", "prefix", "typos", "match", "synonyms"));
     selecting
         .put("misfits", misfits)
-        .removeIf(it -> it.isNull() || it.equals(Json.MAPPER.createObjectNode()));
+        .removeIf(ExportToken::asksNothing);
     if (selecting.isEmpty()) {
       return "";
     }
@@ -43,6 +49,12 @@ record ExportToken(Token snapshot, String selection) {
             .writeValueAsString(selecting);
     var bytes = new BytesRef(text.getBytes(UTF_8));
     return HexFormat.of().toHexDigits(StringHelper.murmurhash3_x64_128(bytes)[0]);
+  }
+
+  private static boolean asksNothing(JsonNode member) {
+    return member.isNull()
+        || (member.isObject() && member.isEmpty())
+        || (member.isString() && member.stringValue().isEmpty());
   }
 
   void requireSelection(String wanted) {

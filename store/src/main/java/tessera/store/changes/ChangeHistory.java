@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tessera.index.schema.Field;
+import tessera.index.schema.Schema;
 
 /**
  * The changes that one state remembers.
@@ -37,6 +39,18 @@ public record ChangeHistory(List<IdRun> runs, long knownAfterSeq) {
     return output.isEmpty()
         ? forgetting(IdRun.lastSeqOf(inputs))
         : new ChangeHistory(others, knownAfterSeq).with(output.stream());
+  }
+
+  /** A field that becomes a vector rounds the values that were stored, and no run names those. */
+  public ChangeHistory afterSchemaChange(Schema before, Schema after, long seq) {
+    return after.vectorFields().stream().allMatch(field -> hasVector(before, field))
+        ? this
+        : forgetting(seq);
+  }
+
+  private static boolean hasVector(Schema schema, Field field) {
+    return schema.vectorFields().stream()
+        .anyMatch(own -> own.name().equals(field.name()) && own.dimensions() == field.dimensions());
   }
 
   public ChangeHistory within(long keptBytes) {

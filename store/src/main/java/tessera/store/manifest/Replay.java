@@ -473,6 +473,7 @@ public final class Replay {
     Manifest.Settings next = Manifest.Settings.of(config, settings, record.id().position());
     if (settings != null && !next.schema().equals(settings.schema())) {
       segments.replaceAll(segment -> segment.under(next.schema()));
+      keep(changes.afterSchemaChange(settings.schema(), next.schema(), config.schemaSince()));
     }
     if (settings != null
         && !settings.config().formats().hasLog(Formats.FIFTH_LOG)
