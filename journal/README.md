@@ -240,6 +240,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The last check of 0.5.0](final-check-of-0.5.0.md)
 - [Trying to break the fixes of the losses](testing-the-fixes-of-losses.md)
 - [Testing the health policy](testing-the-health-policy.md)
+- [Testing the feed of changes](testing-the-feed.md)
 
 ## Reports of runs
 
