@@ -132,7 +132,8 @@ class ChangesIT {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void theFeedGoesOnPastNewFieldsUnlessOneRoundsStoredValues(int partitions) throws Exception {
-    try (var bed = new Testbed(directory.resolve("bed"), partitions, 1, Testbed.limits(15, 300, 0));
+    try (var bed =
+            new Testbed(directory.resolve("bed"), partitions, 1, Testbed.limits(15, 300, 0));
         Tessera tessera = Tessera.connect(bed.addresses());
         var client = new NodeClient(bed.addresses()[0])) {
       String node = bed.addresses()[0];

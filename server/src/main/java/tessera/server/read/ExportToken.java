@@ -36,9 +36,7 @@ record ExportToken(Token snapshot, String selection) {
   static String selectionOf(ObjectNode members, @Nullable String misfits) {
     ObjectNode selecting = Json.MAPPER.createObjectNode().setAll(members);
     selecting.remove(List.of("part", "prefix", "typos", "match", "synonyms"));
-    selecting
-        .put("misfits", misfits)
-        .removeIf(ExportToken::asksNothing);
+    selecting.put("misfits", misfits).removeIf(ExportToken::asksNothing);
     if (selecting.isEmpty()) {
       return "";
     }
