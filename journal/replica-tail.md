@@ -159,6 +159,21 @@ With the last row that is gone from the profile. What is left is matching that t
 
 A threshold of 0 would promote all that the primary has in flight, five times what it does now, and after the last row has little left to gain. Pauses took 10 to 16 ms at first on four free cores. Later we had no free cores to time them on.
 
+## What it came to
+
+One run of `19cb14d4` on the quiet EPYC, with 4M listings of the shop under 60,000 updates a second and four cores for the replica. Flat out it answered 6,119 a second.
+**At 70% of that it held a p99 of 16.1 ms for 45 s, with none refused and no checked answer wrong.** The run before had 43 ms. The longer pauses, the later passing and the warming of rows all came between the two, as did luck.
+
+By [`replica_seconds.py`](../experiments/replica_seconds.py), in hundredths of a core:
+
+| | searches a second | µs each on the loops | loops | copies and warming | checkpoints and unmapping | the node's loop | peers | the rest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Flat out, 30 s | 6,125 | 600 | 368 | 5 | 3 | 11 | 7 | 6 |
+| At 70%, while a large file came, 30 s | 4,239 | 683 | 290 | 37 | 3 | 13 | 7 | 7 |
+| Its worst second, with 215 late | 4,370 | 687 | 300 | 2 | 3 | 10 | 6 | 52 |
+
+So flat out all background work is 8% of the replica, and the rate is 1.13 times 0.5.0's 5,400, against an aim of 2.5. The rest of that must come from the engine.
+
 ## Wrong guesses
 
 - I expected the log's cache to be most of each collection. It was a fifth, and the cache of matches over half.
@@ -168,7 +183,8 @@ A threshold of 0 would promote all that the primary has in flight, five times wh
 
 ## What is left
 
-- **Whether 70% holds is not shown here.** That needs a quiet machine.
+- **70% has held once, for 45 s, on one workload.** The aim is every run of 60 s, on `bazaar` too.
+- In that run's worst second, threads that the watcher does not name took 45% of a core, and did not give way. Find which: the trimming of the C heap, the disk's pool and the long searches are among them.
 - A standby acknowledges every 64 KB piece of a record, which is half of its messages, and each wakes two threads. Joining those might save 0.5%.
 - A chunk of a merge is copied five times on its way into memory. One of them, through the heap, could go.
 - A cluster of mixed releases was not timed. By arithmetic a merged segment of 4M listings has its headlines derived in 30 s, and is scored from stored text until then.
