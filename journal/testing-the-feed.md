@@ -22,14 +22,16 @@ After each step a copy is compared with a whole export at that step's token. Eac
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | before the fixes | 2 kills, 1 of a whole group, 1 pause, 2 restarts | 26,166 | 63,205 | 114, 8 | 0, 0 |
 | 3 | before the fixes | 2 kills, 1 of a whole group, 1 pause, 2 restarts | 11,171 | 24,778 | 166, 6 | 0, 0 |
+| 1 | after | 4 kills, 1 of a whole group, 3 pauses, 6 restarts, 2 empty disks | 228,159 | 368,172 | 209, 53 | 0, 0 |
 | 3 | after | 4 kills, 1 of a whole group, 3 pauses, 4 restarts, 2 empty disks | 100,343 | 232,838 | 247, 31 | 0, 0 |
 
-The machine was crowded, so this is a few hundred lines a second, and no history reached its bound. The whole export is the product's own, so this shows agreement and not that either is right.
+The machine was crowded, so this is at most some 2,000 lines a second, and no history reached its bound. The whole export is the product's own, so this shows agreement and not that either is right.
 
 ## What else held
 
-Each was tried once, with one partition.
+Each was tried once, the first with one partition and with three, and the others with one.
 
+- A copy stays equal through writes by filter of 96,000 listings beside other patches, and when a patch or a restore brings a kept-out put back, also in a batch with a filter.
 - Searches, gets and exports take the longer token as `token` or `at`. So do 0.5.0's `search` and `export`, and thus its client, on an upgraded cluster.
 - During an upgrade from 0.5.0 `since` gets 503, and after it an earlier token gets 410.
 - A follower gives the changes from before it was founded. After a promotion both clusters give the same lines.
@@ -45,12 +47,12 @@ I also expected a key's scope to give away ids as `deleted`, but such a key cann
 - A new codebook is a change of the schema, so it ends every filtered feed. The manual now says so.
 - `--save-token` writes in place and does not sync. A crash may leave it empty, which costs a whole export.
 
-Not tried on real processes: forced recoveries, best-effort backups, a follower of another layout, restore lines, and a bulk batch large enough for a draft. I found no gap in their code.
+Not tried on real processes: forced recoveries, best-effort backups, and a follower of another layout. I found no gap in the code that I read of them.
 
 ## Review of the rule for restores
 
-[The rule](bugs/restore-revives-put-of-forgotten-filter.md) is right, as far as reading shows. A patch from before the filter acts as a plain one does. A newer patch revives the put only if a filter selects it without that patch and none does with it, which is the outcome had the patch come first.
+[The rule](bugs/restore-revives-put-of-forgotten-filter.md) is right for the case that it mends, but leaves [an import that revives a deleted listing](bugs/import-revives-kept-out-put.md). A patch from before the filter acts as a plain one does. A newer patch revives the put only if a filter selects it without that patch and none does with it, which is the outcome had the patch come first.
 
 The oracle shares no code with it, but has the same two clauses, written in the same commit. So it guards against slips and not against a wrong rule. For `forget`, the only independent check is the case in `KeptOutPutsTest`, whose answer comes from the order of the versions. `LatePatchesTest` has no `forget`.
 
-A lead: after `forget`, any patch from before the filter brings the put back, even one of an unrelated field. The same may happen in an import that has not yet reached the filter.
+By their code, both take "no filter selects it" to mean that a patch from before the filter has moved the put. That is the import's bug, and after `forget` too such a patch of an unrelated field brings the put back.
