@@ -77,8 +77,8 @@ class GatheredLimitsTest extends ServerFixture {
     stock(10_000, 0);
     heavyCores = 64;
     MirroredPartitions partitions = partition();
-    Ask quick = lastAskOf("{\"filter\":{\"id\":\"k1\"}}");
-    Ask scan = lastAskOf("{\"filter\":{\"title\":{\"phrase\":\"kettle red\"}}}");
+    Ask quick = firstShareOf("{\"filter\":{\"id\":\"k1\"}}");
+    Ask scan = firstShareOf("{\"filter\":{\"title\":{\"phrase\":\"kettle red\"}}}");
     Map<Thread, Integer> checks = new ConcurrentHashMap<>();
     var scansMayEnd = new CompletableFuture<Boolean>();
     service.onRevocationCheck =
@@ -105,11 +105,13 @@ class GatheredLimitsTest extends ServerFixture {
     }
   }
 
-  private Ask lastAskOf(String export) throws IOException {
+  /** A slow share ends early, so the last one may have no listing. */
+  private Ask firstShareOf(String export) throws IOException {
+    asked.clear();
     try (Wire wire = connect().send(Wire.request("POST /v1/export", export, "Connection: close"))) {
       assertThat(wire.rest()).contains("\"done\":true");
     }
-    return asked.getLast();
+    return asked.stream().filter(ask -> ask.kind() == Ask.Kind.EXPORT).findFirst().orElseThrow();
   }
 
   private MirroredPartitions partition() throws IOException {
