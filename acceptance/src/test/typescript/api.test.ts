@@ -199,6 +199,8 @@ test("an operator watches the cluster and moves its primary", async () => {
   assert.match(await ok(api.GET("/metrics", { parseAs: "text" })), /tessera_listings/);
   assert.match(await ok(api.GET("/openapi.yaml", { parseAs: "text" })), /^openapi/);
 
+  assert.equal((await ok(api.POST("/v1/cluster/source"))).partitions, partitions);
+  assert.equal((await ok(api.POST("/v1/cluster/promote"))).promotions, 0);
   const needless = await api.POST("/v1/cluster/recover", { body: { accept_data_loss: true } });
   assert.equal(needless.error?.code, "invalid_request");
   const unknown = await api.POST("/v1/cluster/remove", { body: { name: "nobody" } });
