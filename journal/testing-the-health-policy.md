@@ -1,7 +1,7 @@
 # Testing the health policy
 
 A model that wrote none of [the policy](one-owner-of-health.md) read it, and ran it on real processes for about twenty minutes.
-The machine had five to ten times as many busy threads as cores, so no time here is a figure of the product, and the limits on p99s were not judged.
+The machine had four to ten times as many busy threads as cores, so no time here is a figure of the product, and the limits on p99s were not judged.
 
 ## Finds
 
@@ -24,12 +24,16 @@ Keeping it out, as a starved node is, would take away a node that serves reads w
 | --- | --- | --- | --- | --- | --- |
 | One partition, four nodes | before the fixes | 10 | 1,292 | 5,521 | 0 |
 | Two partitions, three rows | after them | 8 | 1,889 | 10,380 | 0 |
+| One partition, four nodes | after them | 2 | 365 | 1,498 | 0 |
 
 - With all disks slow, or all but the primary's, no role moved and the slow nodes stayed ready. Bursts of 3 s on a standby moved no role.
 - With two partitions, a slow builder or primary left the rotation in 2 s and had a successor in 9 to 10 s. With one partition, a primary that had led for under a minute left after 9 s and had not handed over at 15.
+- Twice a primary with syncs of 400 ms had not handed over after 20 s, each time soon after another case. Crowded standbys, or the rule that blames the load, would explain it, and the logs were not kept. On a fresh cluster it gave way in about 3 s.
 - When a slow node was the only one left in its group, it stayed unready. It could not have served past the lag limit anyway.
 - A third run, with two partitions, lost its record to a fault of the sweep, which is mended. One of its cases was not whole within 60 s, of which a JVM took over 30 to start.
 - The sweep called six cases late. Five were requests to nodes that the case had killed, or to a cluster that had lost a whole group. One was a write that took over 2 s with all disks slow.
+
+After the fixes, 200 seeds of the simulator's `cluster` and 60 of `partitions` passed.
 
 ## Review of changed tests
 
