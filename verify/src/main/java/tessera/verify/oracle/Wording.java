@@ -429,11 +429,11 @@ final class Wording {
             });
   }
 
-  /** Whether fewer than so many listings have a word, which is then among the unknown ones. */
+  /** Whether fewer than so many groups have a word, which is then among the unknown ones. */
   private boolean isRare(Wanted word, int enough) {
     boolean isRare =
         !listings.unheld().words().contains(word.typed())
-            && havingExactly(List.of(word), searchedFields).limit(enough).count() < enough;
+            && groups.count(havingExactly(List.of(word), searchedFields), enough) < enough;
     if (isRare) {
       unknown.add(word.typed());
     }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.schema.Schema;
+import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Under {@code distinct}, a product counts once however many variants it has. */
@@ -26,6 +27,15 @@ class VariantsTest extends ShopFixture {
     putMany(sizes, "sock", "'product':'sock','title':'Addidas style socks'");
     putMany(12, "shoe", "'title':'Adidas sneakers'");
     assertThat(products(SHOPPER + "'q':'addidas'")).isEqualTo(13);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 10})
+  void aProductsSizesLeaveTheTyposOfASynonymOn(int sizes) {
+    catalogue.setSynonyms(Json.parse("[{\"from\":\"trainers\",\"to\":\"sneakers\"}]"));
+    putMany(sizes, "right", "'product':'right','title':'Sneakers'");
+    put("slip", "'product':'slip','title':'Snaekers'");
+    assertThat(products(SHOPPER + "'q':'trainers'")).isEqualTo(2);
   }
 
   @Test

@@ -20,13 +20,8 @@ import tessera.index.segment.LiveSegment;
 
 /** Counts the listings that have a word, among the live ones of a query's scope. */
 record HolderCounter(IndexView view, Query query, DocBatch batch, SearchContext context) {
-  /** Their number, or any from {@code enough} up to that. */
-  long count(WordForms word, int enough) {
-    return count(index -> word.holdersIn(index, batch), false, enough);
-  }
-
   /**
-   * The same, given each segment's holders by its index.
+   * Their number, or any from {@code enough} up to that, given each segment's holders by its index.
    *
    * @param inHeadline whether only those count that have it in the headline, if the schema has one
    */
@@ -40,6 +35,10 @@ record HolderCounter(IndexView view, Query query, DocBatch batch, SearchContext 
       }
     }
     return count;
+  }
+
+  Census.Listed listed(WordForms word) {
+    return listed(index -> word.holdersIn(index, batch), false);
   }
 
   /** Takes what {@link #count} does. */

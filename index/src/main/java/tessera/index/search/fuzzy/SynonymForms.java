@@ -126,7 +126,7 @@ final class SynonymForms {
           && !typed.contains(word.word())
           && !census.hasAtLeast(
               new Census.Question(Census.Kind.HOLDERS_OF_SYNONYM, word.word(), enough),
-              wanted -> holders.count(justWord(word.word()), wanted))) {
+              holders.listed(justWord(word.word())))) {
         for (Term typo : typoFinder.typosOf(word)) {
           others.add(new Alternative(place, place + 1, List.of(TypoCandidates.textOf(typo))));
         }
