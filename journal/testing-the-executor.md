@@ -1,7 +1,7 @@
 # Trying to make the executor answer wrongly
 
 A model that wrote none of [the executor](page-executor.md) had half an hour for its caches, [its short cuts for text](text-at-search-time.md) and [variants](variants.md).
-The oracle shares the text rules, so the reference was mostly commit `f18e462a`, called *earlier* below. The main scripts are in [`experiments/testing-the-executor`](../experiments/testing-the-executor/).
+The oracle shares the text rules, so the reference was mostly a build with the kernel and segment 6, as in `ce693784`, and none of the later changes, called *earlier* below. The main scripts are in [`experiments/testing-the-executor`](../experiments/testing-the-executor/).
 
 ## The find
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
+import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -323,6 +324,26 @@ class DeletedFiltersTest {
   }
 
   /** What a feed sends when the product has just these sizes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"{\"type\":\"decimal\",\"places\":2}", "{\"type\":\"number\"}"})
+  void aFilterOfAnIntegerOutlastsItsChangeToAnotherNumber(String type) {
+    save("{'delete_where':{'stock':11},'version':2}");
+    var change = new ConfigChange.Reindex("{\"fields\":{\"stock\":" + type + "}}");
+    rig.writer.reconfigure(change, _ -> {});
+    rig.rest();
+
+    Saved late =
+        save(
+            """
+            {'put':{'id':'same','stock':11.0},'version':1}
+            {'put':{'id':'other','stock':11.5},'version':1}
+            """);
+
+    assertThat(late.stale()).containsExactly("same");
+  }
+
   private static String message(String product, long version, String... sizes) {
     return Stream.of(sizes).map(size -> put(product, size, version)).collect(joining())
         + "{'delete_where':{'product':'%s'},'version':%d}\n".formatted(product, version);

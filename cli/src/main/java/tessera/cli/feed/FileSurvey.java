@@ -51,6 +51,7 @@ final class FileSurvey {
   private long rows;
   private long lastLine;
   private long firstLineWithNull;
+  private boolean hasFilters;
 
   FileSurvey(Schema schema, Dialect dialect, ImportMode mode, FieldMapping names) {
     this.schema = schema;
@@ -93,6 +94,7 @@ final class FileSurvey {
 
   void add(FileSurvey later) {
     rows += later.rows;
+    hasFilters |= later.hasFilters;
     lastLine = Math.max(lastLine, later.lastLine);
     later.evidence.forEach(
         (field, found) -> Objects.requireNonNull(evidence.get(field)).add(found));
@@ -111,6 +113,10 @@ final class FileSurvey {
   /** Where the last row starts. */
   long lastLine() {
     return lastLine;
+  }
+
+  boolean hasFilters() {
+    return hasFilters;
   }
 
   long rows() {
@@ -191,6 +197,7 @@ final class FileSurvey {
       idHashes.add(RepeatedIds.hashOf(draft.id()));
     }
     members.addAll(row.propertyNames());
+    hasFilters |= MetadataMembers.isFilter(row);
     draft.misfits().stream().filter(names::isIndexed).forEach(misfits::add);
     names
         .separators()

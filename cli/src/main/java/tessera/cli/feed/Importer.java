@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Operation;
 import tessera.client.Written;
@@ -106,6 +108,9 @@ public final class Importer implements AutoCloseable {
         }
       }
     }
+    if (survey.hasFilters() && !mode.noVersions) {
+      writeFilters(survey, writer);
+    }
     long floor;
     try (TextInput text = open()) {
       Rows rows = rows(text, _ -> {});
@@ -187,6 +192,41 @@ public final class Importer implements AutoCloseable {
               .formatted(RepeatedIds.MAX_IDS));
     }
     return survey;
+  }
+
+  /**
+   * A put that a filter keeps out would come back if it met an older patch before its filter. The
+   * last reading writes these rows again, which changes nothing, and reports them.
+   */
+  private void writeFilters(
+      FileSurvey survey, Function<Operation, CompletableFuture<Written>> writer)
+      throws IOException {
+    var pending = new ArrayList<CompletableFuture<Written>>();
+    try (TextInput text = open()) {
+      Rows rows = rows(text, _ -> {});
+      RowConverter converter = converter(survey, rows);
+      ImportPass.over(
+          rows,
+          chunk ->
+              chunk.stream()
+                  .filter(Importer::isFilter)
+                  .flatMap(row -> Stream.ofNullable(judge(row, converter, 0).operation))
+                  .toList(),
+          filters -> {
+            pending.removeIf(CompletableFuture::isDone);
+            filters.forEach(filter -> pending.add(writer.apply(filter)));
+            showRead("Writing the remembered filters", text);
+          });
+    }
+    pending.forEach(outcome -> outcome.handle((_, _) -> true).join());
+  }
+
+  private static boolean isFilter(Row row) {
+    try {
+      return MetadataMembers.isFilter(row.members().get());
+    } catch (BadRow reportedLater) {
+      return false;
+    }
   }
 
   private TextInput open() throws IOException {

@@ -180,6 +180,13 @@ public final class MetadataMembers {
     return Optional.of(held);
   }
 
+  /** Whether the row is of a remembered filter. */
+  static boolean isFilter(ObjectNode row) {
+    return row.has(DELETED)
+        && row.has(VERSIONS)
+        && Cells.readTyped(JsonValues.text(row.get(VERSIONS))).path("filter").booleanValue(false);
+  }
+
   private static BadRow unmappable(String name) {
     return new BadRow(
         "has versions that cannot follow the --map of " + name + ": give --no-versions");

@@ -58,12 +58,15 @@ public record ExactValue(String name, JsonNode json) implements Comparable<Exact
           listing.keywords(field).stream()
               .flatMap(keyword -> Attributes.nameAndValueIn(keyword).stream())
               .map(it -> ofString(name + '.' + it.getKey(), it.getValue()));
-      case INTEGER ->
-          listing.number(field).stream().mapToObj(it -> new ExactValue(name, LongNode.valueOf(it)));
+      // The field may have been an integer when a filter was remembered.
+      case INTEGER, DECIMAL, NUMBER ->
+          listing.number(field).stream()
+              .flatMap(sortable -> field.wholeNumberOf(sortable).stream())
+              .mapToObj(it -> new ExactValue(name, LongNode.valueOf(it)));
       case BOOLEAN ->
           listing.number(field).stream()
               .mapToObj(it -> new ExactValue(name, BooleanNode.valueOf(it != 0)));
-      case TEXT, DECIMAL, NUMBER, TIME, POINT, VECTOR -> Stream.empty();
+      case TEXT, TIME, POINT, VECTOR -> Stream.empty();
     };
   }
 

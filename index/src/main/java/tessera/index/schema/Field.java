@@ -87,6 +87,16 @@ public record Field(
     return value == 0 ? 0 : NumericUtils.doubleToSortableLong(value); // -0.0 is 0
   }
 
+  /** The integer for which a number's sortable value stands, if it has no fraction. */
+  public OptionalLong wholeNumberOf(long sortable) {
+    if (type == FieldType.NUMBER) {
+      double value = NumericUtils.sortableLongToDouble(sortable);
+      return value == (double) (long) value ? OptionalLong.of((long) value) : OptionalLong.empty();
+    }
+    long unit = Math.powExact(10L, places);
+    return sortable % unit == 0 ? OptionalLong.of(sortable / unit) : OptionalLong.empty();
+  }
+
   /** The least sortable value that is above the bound, or equal if inclusive; empty if none is. */
   public OptionalLong lowerBound(JsonNode bound, boolean inclusive) {
     BigDecimal place = placeOf(bound);
