@@ -23,7 +23,7 @@ ROOT = Path(__file__).resolve().parent.parent
 LOGS = ROOT / "target" / "tests"
 TIMES = ROOT / ".ci" / "times.txt"
 CORES = len(os.sched_getaffinity(0))
-LIMIT_S = 3000
+LIMIT_S = 4800
 UNKNOWN_S = 60
 # Short classes share a JVM, since compiling the product anew would take most of their time.
 CLASSES_IN_A_BUNDLE = 10

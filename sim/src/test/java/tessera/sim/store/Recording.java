@@ -69,7 +69,8 @@ record Recording(List<byte[]> records, byte[] output, List<byte[]> batches)
       this.world = world;
       process = new StoreProcess(world, "leader", new SimulatedDisk(world), tuning);
       store = process.store();
-      Config config = new Config(SCHEMA.toJson(), Limits.DEFAULT);
+      // Runs of changed ids would have a merge of their own.
+      Config config = new Config(SCHEMA.toJson(), Limits.DEFAULT.keepingChanges(0));
       leader = new Leader(process, config, Epoch.NONE.next(), world.dice());
     }
 
