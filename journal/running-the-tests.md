@@ -62,3 +62,20 @@ A model that wrote none of them read them, and ran nothing. It found two faults,
 - **The larger share lets late puts keep real deletes out,** since they can fill the reserve between a third and a half of the disk. They need a ceiling of their own. `ExpiringDataTest` reaches 43%.
 
 The changed check of forced recovery has a gap: it asks whether the node knew of damage before the request, and not before the claim. It judged the other changes sound.
+
+## With the executor, followers, vectors and the feed
+
+One run at `88d9e9db` took 3,089 s on 32 Ice Lake cores, **without the campaigns of seeds**, which were ended after 35 minutes so that the rest could finish. A seed of one cluster took 2.3 s there, against 1.1 on the earlier machine. We did not find out how much of that is the machine.
+The campaigns get only idle cycles, and would have met the limit of 3,000 s for a job, so that is now 4,800.
+
+| failure | cause |
+| --- | --- |
+| `TornMergeTest` | Its recording needs a log with one merge, and runs of changed ids have merges of their own. It now keeps none. |
+| Two weakenings of freshness | They changed a line that no longer decides freshness. The check of quotes cannot see that. They now change the line that does. |
+| `GatherOverloadIT`, twice at a load of 80 to 100 | It answered 0 and 4 requests under overload. It passed once on a calm machine. It failed so before, and starvation is still likely and not proved. |
+| `ProxyIT`, once at that load | HAProxy's check took the one node for unready. It had probably left the rotation for lack of CPU, but its log was not kept. Not mended. |
+| `GatheredLimitsTest`, twice in earlier runs | It replayed an export's last share, which is probably empty if a cold first one ran out of time. It now replays the first. |
+| `RollingUpgradeIT`, `PeerNetworkTest` and `RelevanceTest`, in an earlier run at a load of 200 to 300 | A handover went to another node, a message did not come in time, and a read passed its 10 s. All passed twice later. |
+
+Nobody else has checked the three changed tests.
+A profile of 96 seeds with partitions was flat, but for the rare wait of 11 minutes for spare files. The invariants took a fifth.
