@@ -77,5 +77,5 @@ The campaigns get only idle cycles, and would have met the limit of 3,000 s for 
 | `GatheredLimitsTest`, twice in earlier runs | It replayed an export's last share, which is probably empty if a cold first one ran out of time. It now replays the first. |
 | `RollingUpgradeIT`, `PeerNetworkTest` and `RelevanceTest`, in an earlier run at a load of 200 to 300 | A handover went to another node, a message did not come in time, and a read passed its 10 s. All passed twice later. |
 
-Nobody else has checked the three changed tests.
+A model that wrote none of them read the three changed tests, and judged them as strict. No test now tears a merge of ids at each step.
 A profile of 96 seeds with partitions was flat, but for the rare wait of 11 minutes for spare files. The invariants took a fifth.
