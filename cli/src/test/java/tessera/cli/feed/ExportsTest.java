@@ -195,9 +195,11 @@ class ExportsTest {
         {"tessera:deleted":"{\\"%s\\":\\"s7\\"}","tessera:versions":{"deleted":true,"filter":true,"whole":3}}
         """;
     run.of("a.ndjson", row.formatted("shop") + row.formatted("title"), "--map=shop=seller");
+    String restore = "{\"restore_filter\":{\"seller\":\"s7\"},\"version\":3}";
     assertThat(run.operations)
-        .singleElement()
-        .hasToString("{\"restore_filter\":{\"seller\":\"s7\"},\"version\":3}");
+        .as("before all rows, and in its place")
+        .map(Object::toString)
+        .containsExactly(restore, restore);
     assertThat(run.said()).contains("line 2", "restore_filter");
   }
 
