@@ -1,6 +1,6 @@
 # What the executor's pieces came to
 
-[The design](page-executor.md) replaced the executor stage by stage, and estimated 2.1 times on `shop` and 2.7 on `bazaar` for a replica. The aim was 2.5. **It is far from met.**
+[The design](page-executor.md) replaced the executor stage by stage, and estimated 2.1 times on `shop` and 2.7 on `bazaar` for a replica. The aim was 2.5. **It is missed: `shop` gained about 1.1 times, and `bazaar` 2.0.**
 
 ## Beside 0.5.0
 
@@ -18,6 +18,16 @@ With the real shop's traffic, after 75 s of warming, flat out for 60 s, and then
 
 The medians are level. The calm turn gives 1.13 times, and single runs of two earlier commits gave 1,615 and 1,530 against 1,350. No checked answer was wrong, of 19,583 of ours.
 We did not check that each step met a large merge. This machine is twice as fast as the one that gave 0.5.0 its 669.
+
+With `bazaar`, after 20 s of ageing and 50 s of warming, flat out for 60 s. The step at 70% was not run, and the gain includes [the cheaper page](cheaper-pages.md) and repeated queries.
+
+| three turns | 0.5.0 | now |
+| --- | --- | --- |
+| Searches a second for each core | 162, 212, 228 | 428, 422, 455 |
+| Time to acknowledge, p99 in ms | 161, 101, 90 | 111, 108, 93 |
+| The replica's index memory, MiB | 7,040, 5,340, 5,160 | 5,970, 6,530, 6,300 |
+
+None of our 2,835 checked answers was wrong. The driver counted one as wrong in each run of 0.5.0, and its reason was cut from the output. Its oracle has the new page's rules, which may be why.
 
 ## Why the estimates were wrong
 
