@@ -82,9 +82,6 @@ public final class Segment {
     large = Packed.open(contents);
     numbers = openNumbers(contents, schema, size);
     ranks = numbers[schema.rank().ordinal()];
-    if (bytes.version() >= Headlines.FIRST_FORMAT) {
-      var _ = contents.nextLong(); // Reserved.
-    }
     vectors = new VectorColumn[schema.fields().size()];
     for (Field field : schema.vectorFields()) {
       vectors[field.ordinal()] =

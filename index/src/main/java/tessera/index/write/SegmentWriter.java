@@ -89,9 +89,6 @@ public final class SegmentWriter {
     }
     writeLarge();
     writeNumbers();
-    if (out.version() >= Headlines.FIRST_FORMAT) {
-      out.describe(0); // Reserved.
-    }
     for (Field field : schema.vectorFields()) {
       VectorColumn.write(out, size, source.vectors(field), schema.codebook(field), starts, scratch);
     }

@@ -49,8 +49,12 @@ public final class DocBatch {
   public <T> T keepFindings(Supplier<T> work) {
     List<Runnable> own = new ArrayList<>();
     keepings = own;
-    T result = work.get();
-    keepings = null;
+    T result;
+    try {
+      result = work.get();
+    } finally {
+      keepings = null;
+    }
     own.forEach(Runnable::run);
     return result;
   }
