@@ -1,15 +1,10 @@
 package tessera.cluster.gather;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.partitioningBy;
-import static java.util.stream.Collectors.toUnmodifiableList;
-
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
 import tessera.cluster.api.PreviousNodes;
@@ -46,11 +40,7 @@ final class Row {
   private final Function<Member, Ask.Answerer> routes;
   private final LongConsumer onReached;
   private final Deque<OwnSeq> ownSeqs = new ArrayDeque<>();
-  private final Comparator<Peer> bestFirst =
-      Comparator.<Peer, Boolean>comparing(peer -> !peer.isUp())
-          .thenComparingLong(peer -> -Math.min(peer.progress().seq(), expectedSeq()))
-          .thenComparing(Peer::isFar)
-          .thenComparing(peer -> !peer.progress().isReady());
+
   private List<Member> ownGroup = List.of();
   private volatile List<Column> columns = List.of();
   private volatile Load load = Load.NONE;
@@ -87,10 +77,8 @@ final class Row {
 
   /** Why neither release can answer, though every partition has a node that serves. */
   Optional<String> impasse() {
-    if (!silentPartitions().isEmpty()) {
-      return Optional.empty();
-    }
     return firstLacking(/* previous= */ false)
+        .filter(_ -> silentPartitions().isEmpty())
         .flatMap(
             old ->
                 firstLacking(/* previous= */ true)
@@ -102,25 +90,27 @@ final class Row {
 
   /** The first partition in which no node of the previous release, or else of this one, is up. */
   private Optional<Integer> firstLacking(boolean previous) {
-    return columns.stream()
-        .filter(
-            column -> column.upNodes().noneMatch(peer -> peer.runsPreviousRelease() == previous))
-        .map(column -> column.group.partition())
-        .findFirst();
+    for (Column column : columns) {
+      if (!column.hasUpNode(previous)) {
+        return Optional.of(column.group.partition());
+      }
+    }
+    return Optional.empty();
   }
 
   private PreviousNodes findPreviousNodes(boolean isWhole) {
-    Map<Boolean, List<String>> byFitness =
-        columns.stream()
-            .flatMap(Column::upNodes)
-            .filter(Peer::runsPreviousRelease)
-            .collect(
-                partitioningBy(
-                    peer -> peer.progress().isReady() && !peer.isFar(),
-                    mapping(peer -> peer.member().http(), toUnmodifiableList())));
+    List<String> fit = new ArrayList<>();
+    List<String> unfit = new ArrayList<>();
+    for (Column column : columns) {
+      for (Peer peer : column.preferred) {
+        if (peer.isUp() && peer.runsPreviousRelease()) {
+          (peer.progress().isReady() && !peer.isFar() ? fit : unfit).add(peer.member().http());
+        }
+      }
+    }
     return new PreviousNodes(
-        requireNonNull(byFitness.get(true)),
-        requireNonNull(byFitness.get(false)),
+        List.copyOf(fit),
+        List.copyOf(unfit),
         !isWhole && firstLacking(/* previous= */ true).isEmpty());
   }
 
@@ -139,34 +129,48 @@ final class Row {
     List<Member> before = ownGroup;
     ownGroup = membersOf(self.group());
     boolean hasMoved = !ownGroup.equals(before);
-    columns.forEach(column -> column.review(hasMoved));
+    for (Column column : columns) {
+      column.review(hasMoved);
+    }
     boolean isWhole = firstLacking(/* previous= */ false).isEmpty();
-    columns.forEach(column -> column.rank(isWhole));
+    Load most = Load.NONE;
+    for (Column column : columns) {
+      column.rank(isWhole);
+      most = most.max(column.load());
+    }
     previousNodes = mayBeMixed() ? findPreviousNodes(isWhole) : PreviousNodes.NONE;
-    load = columns.stream().map(Column::load).reduce(Load.NONE, Load::max);
+    load = most;
     fadeLatencies();
     update();
   }
 
   /** Those of which no node says that it serves. */
   List<Integer> silentPartitions() {
-    return columns.stream()
-        .filter(column -> column.ranked.isEmpty() || !column.ranked.getFirst().isUp())
-        .map(column -> column.group.partition())
-        .toList();
+    List<Integer> silent = new ArrayList<>();
+    for (Column column : columns) {
+      if (column.ranked.isEmpty() || !column.ranked.getFirst().isUp()) {
+        silent.add(column.group.partition());
+      }
+    }
+    return silent;
   }
 
   private void fadeLatencies() {
-    long[] chosen =
-        columns.stream()
-            .flatMap(column -> column.ranked.stream().limit(1))
-            .filter(peer -> !peer.member().equals(self.member()))
-            .mapToLong(peer -> peer.latency().meanNanos())
-            .sorted()
-            .toArray();
-    if (chosen.length > 0) {
-      long medianNanos = chosen[(chosen.length - 1) / 2];
-      columns.forEach(column -> column.ranked.forEach(peer -> peer.latency().fadeTo(medianNanos)));
+    long[] chosen = new long[columns.size()];
+    int count = 0;
+    for (Column column : columns) {
+      if (!column.ranked.isEmpty() && !column.ranked.getFirst().member().equals(self.member())) {
+        chosen[count++] = column.ranked.getFirst().latency().meanNanos();
+      }
+    }
+    if (count == 0) {
+      return;
+    }
+    Arrays.sort(chosen, 0, count);
+    for (Column column : columns) {
+      for (Peer peer : column.ranked) {
+        peer.latency().fadeTo(chosen[(count - 1) / 2]);
+      }
     }
   }
 
@@ -182,14 +186,34 @@ final class Row {
     onReached.accept(least);
   }
 
+  private int bestFirst(Peer one, Peer other) {
+    if (one.isUp() != other.isUp()) {
+      return one.isUp() ? -1 : 1;
+    }
+    Progress ofOne = one.progress();
+    Progress ofOther = other.progress();
+    int bySeq =
+        Long.compare(Math.min(ofOther.seq(), expectedSeq()), Math.min(ofOne.seq(), expectedSeq()));
+    if (bySeq != 0) {
+      return bySeq;
+    }
+    return one.isFar() != other.isFar()
+        ? Boolean.compare(one.isFar(), other.isFar())
+        : Boolean.compare(ofOther.isReady(), ofOne.isReady());
+  }
+
   private long expectedSeq() {
     return ownSeqs.element().seq;
   }
 
   /** This run stands for its name, whatever the registry says. */
   private List<Member> membersOf(GroupId group) {
-    List<Member> members = new ArrayList<>(self.directory().members(group));
-    members.removeIf(member -> member.name().equals(self.name()));
+    List<Member> members = new ArrayList<>();
+    for (Member member : self.directory().members(group)) {
+      if (!member.name().equals(self.name())) {
+        members.add(member);
+      }
+    }
     if (group.equals(self.group())) {
       members.add(self.member());
     }
@@ -220,15 +244,22 @@ final class Row {
       return ranked.isEmpty() ? Load.NONE : ranked.getFirst().load();
     }
 
-    Stream<Peer> upNodes() {
-      return preferred.stream().filter(Peer::isUp);
+    boolean hasUpNode(boolean ofPreviousRelease) {
+      for (Peer peer : preferred) {
+        if (peer.isUp() && peer.runsPreviousRelease() == ofPreviousRelease) {
+          return true;
+        }
+      }
+      return false;
     }
 
     void review(boolean hasMoved) {
       List<Member> listed = membersOf(group);
       // Reads need no coordinator, so a node whose session has ended is kept while it answers.
       for (Peer peer : preferred) {
-        if (peer.isUp() && listed.stream().noneMatch(peer.member()::sharesAddressWith)) {
+        if (peer.isUp()
+            && !listed.contains(peer.member())
+            && listed.stream().noneMatch(peer.member()::sharesAddressWith)) {
           listed.add(peer.member());
         }
       }
@@ -236,16 +267,21 @@ final class Row {
         members = listed;
         regroup();
       }
-      preferred.forEach(Peer::tick);
+      for (Peer peer : preferred) {
+        peer.tick();
+      }
     }
 
     /** {@code isWhole} says that every partition has a node of this release. */
     void rank(boolean isWhole) {
-      ranked =
-          preferred.stream()
-              .filter(peer -> !(isWhole && peer.runsPreviousRelease()))
-              .sorted(bestFirst)
-              .toList();
+      List<Peer> usable = new ArrayList<>(preferred.size());
+      for (Peer peer : preferred) {
+        if (!(isWhole && peer.runsPreviousRelease())) {
+          usable.add(peer);
+        }
+      }
+      usable.sort(Row.this::bestFirst);
+      ranked = usable;
       choice = choose();
       watchChosen();
       // Any node may change its release, and any of the previous one may have a read of this one.

@@ -1,7 +1,8 @@
 package tessera.cluster.group;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -57,11 +58,13 @@ public record Group(
 
   /** The greatest value that all the standbys of some commit set have reached. */
   public <T extends Comparable<T>> Optional<T> reached(Function<Member, Optional<T>> progress) {
-    return standbys.stream()
-        .flatMap(standby -> progress.apply(standby).stream())
-        .sorted(Comparator.reverseOrder())
-        .skip(standbysNeededOf(standbys.size()) - 1)
-        .findFirst();
+    List<T> values = new ArrayList<>(standbys.size());
+    for (Member standby : standbys) {
+      progress.apply(standby).ifPresent(values::add);
+    }
+    values.sort(null);
+    int spare = values.size() - standbysNeededOf(standbys.size());
+    return spare < 0 ? Optional.empty() : Optional.of(values.get(spare));
   }
 
   /** Every choice of so many of the nodes. */
@@ -78,6 +81,9 @@ public record Group(
   }
 
   private static List<Member> withFirst(Member first, List<Member> rest) {
-    return Stream.concat(Stream.of(first), rest.stream()).toList();
+    List<Member> all = new ArrayList<>(1 + rest.size());
+    all.add(first);
+    all.addAll(rest);
+    return Collections.unmodifiableList(all);
   }
 }

@@ -158,7 +158,9 @@ public record Roster(
 
   /** The group's primary, unless its place has been claimed. */
   public Optional<Member> primary() {
-    return candidate == null ? members().stream().findFirst() : Optional.empty();
+    return candidate != null || group == null || isLost()
+        ? Optional.empty()
+        : Optional.of(group.primary());
   }
 
   /** See {@link Group#seal}. */

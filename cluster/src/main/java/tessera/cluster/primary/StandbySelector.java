@@ -57,27 +57,28 @@ final class StandbySelector {
   List<Member> choose(List<Member> listed, List<Member> proposed) {
     rooms.review();
     noteSlowChildren();
-    List<Member> present = Stream.concat(listed.stream(), proposed.stream()).distinct().toList();
-    LogPosition furthest =
-        children.all().stream().map(Child::durable).reduce(LogPosition.START, LogPosition::max);
-    List<Member> level =
-        children.all().stream()
-            .filter(child -> child.keepsUpWithin(LEVEL))
-            .filter(child -> !(present.contains(child.member()) && holdsUpCommits(child, furthest)))
-            .map(Child::member)
-            .toList();
+    List<Member> present = union(listed, proposed);
+    LogPosition furthest = LogPosition.START;
+    for (Child child : children.all()) {
+      furthest = furthest.max(child.durable());
+    }
+    List<Member> level = new ArrayList<>();
+    for (Child child : children.all()) {
+      if (child.keepsUpWithin(LEVEL)
+          && !(present.contains(child.member()) && holdsUpCommits(child, furthest))) {
+        level.add(child.member());
+      }
+    }
     keptUpAt.keySet().retainAll(present);
     for (Member standby : present) {
       if (level.contains(standby) || !keptUpAt.containsKey(standby)) {
         keptUpAt.put(standby, self.now());
       }
     }
-    List<Member> pool =
-        new ArrayList<>(
-            Stream.concat(present.stream().filter(this::isWorthKeeping), level.stream())
-                .distinct()
-                .toList());
-    if (!pool.stream().filter(level::contains).allMatch(self::isLeaving)) {
+    List<Member> kept = new ArrayList<>(present);
+    kept.removeIf(standby -> !isWorthKeeping(standby));
+    List<Member> pool = union(kept, level);
+    if (!level.stream().allMatch(self::isLeaving)) {
       pool.removeIf(self::isLeaving);
     }
     return bestOf(pool, present);
@@ -119,6 +120,16 @@ final class StandbySelector {
       pool.removeIf(node -> node.name().equals(next.name()));
     }
     return chosen;
+  }
+
+  private static List<Member> union(List<Member> first, List<Member> second) {
+    List<Member> both = new ArrayList<>(first);
+    for (Member member : second) {
+      if (!both.contains(member)) {
+        both.add(member);
+      }
+    }
+    return both;
   }
 
   /** Nodes to call in from the tree while the chosen ones fall short. Each gets a turn. */

@@ -1,6 +1,8 @@
 package tessera.cluster.replica;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -75,13 +77,14 @@ public final class Replica implements RoleState {
 
   @Override
   public List<String> path() {
-    List<String> above = uplink == null ? List.of() : uplink.path();
-    return Stream.concat(above.stream(), Stream.of(self.name())).toList();
+    List<String> path = new ArrayList<>(uplink == null ? List.of() : uplink.path());
+    path.add(self.name());
+    return Collections.unmodifiableList(path);
   }
 
   @Override
   public List<Blob> offers() {
-    return uplink == null
+    return uplink == null || uplink.offers().isEmpty()
         ? List.of()
         : uplink.offers().stream().filter(self.store().blobs()::holds).toList();
   }

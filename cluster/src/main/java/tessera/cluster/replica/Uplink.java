@@ -1,9 +1,9 @@
 package tessera.cluster.replica;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,7 +133,7 @@ final class Uplink {
       wellAt = Math.max(wellAt, self.now() - vouchAgeNanos);
     }
     if (transfer == null && subscription.isAccepted()) {
-      boolean waits = subscription.upcoming().findAny().isPresent();
+      boolean waits = !subscription.upcoming().isEmpty();
       unusedBlobs.review(ahead(), waits ? Long.MAX_VALUE : context.freshness().lagNanos());
       if (context.freshness().isServing()) {
         copies.succeeded();
@@ -195,7 +195,9 @@ final class Uplink {
       subscription = subscribe();
     }
     subscription.retry();
-    context.fetcher().wantMerged(parent, subscription.awaited().stream().toList(), ahead());
+    context
+        .fetcher()
+        .wantMerged(parent, subscription.awaited().map(List::of).orElse(List.of()), ahead());
   }
 
   void close() {
@@ -204,7 +206,9 @@ final class Uplink {
   }
 
   private List<Blob> ahead() {
-    return Stream.concat(subscription.upcoming(), offers.stream()).toList();
+    List<Blob> ahead = new ArrayList<>(subscription.upcoming());
+    ahead.addAll(offers);
+    return ahead;
   }
 
   private Subscription subscribe() {

@@ -121,10 +121,12 @@ public final class BlobFetcher {
   private void want(
       Member peer, List<Blob> needed, List<Blob> ahead, boolean byDelta, boolean allGiveWay) {
     List<Blob> lacking =
-        Stream.concat(needed.stream(), byUrgency(ahead))
-            .filter(blob -> !blobs.holds(blob))
-            .distinct()
-            .toList();
+        needed.isEmpty() && ahead.isEmpty()
+            ? List.of()
+            : Stream.concat(needed.stream(), byUrgency(ahead))
+                .filter(blob -> !blobs.holds(blob))
+                .distinct()
+                .toList();
     partlyByDelta.retainAll(lacking);
     withoutDeltas.retainAll(lacking);
     siblings.review(peer, byDelta ? lacking : List.of());

@@ -2,12 +2,13 @@ package tessera.cluster.replication;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -147,15 +148,18 @@ public final class Subscription {
 
   /** The first of the files without which the next record cannot be appended. */
   public Optional<Blob> awaited() {
-    return Stream.ofNullable(waiting.peekFirst())
-        .flatMap(record -> record.needs().stream())
-        .filter(blob -> !self.store().blobs().holds(blob))
-        .findFirst();
+    return waiting.isEmpty()
+        ? Optional.empty()
+        : waiting.getFirst().needs().stream()
+            .filter(blob -> !self.store().blobs().holds(blob))
+            .findFirst();
   }
 
   /** The files that the records which wait will need, in their order. */
-  public Stream<Blob> upcoming() {
-    return waiting.stream().flatMap(record -> record.needs().stream());
+  public List<Blob> upcoming() {
+    List<Blob> needed = new ArrayList<>();
+    waiting.forEach(record -> needed.addAll(record.needs()));
+    return needed;
   }
 
   public void onAppend(Append append) {

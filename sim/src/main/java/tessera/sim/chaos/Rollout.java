@@ -26,6 +26,7 @@ final class Rollout {
   private final Cluster cluster;
   private final Dice dice;
   private boolean mixed = true;
+  private long unrisenAtMove = -1;
 
   /** To be made before any machine starts. */
   Rollout(Cluster cluster, Dice dice) {
@@ -88,6 +89,10 @@ final class Rollout {
   }
 
   private boolean haveRisen() {
+    if (cluster.moves() == unrisenAtMove) {
+      return false;
+    }
+    unrisenAtMove = cluster.moves();
     return cluster.running().stream()
         .flatMap(machine -> machine.store().config().stream())
         .map(Config::formats)

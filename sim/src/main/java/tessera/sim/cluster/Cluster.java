@@ -37,6 +37,7 @@ import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.Violation;
 import tessera.sim.world.World;
+import tessera.store.Store;
 import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
@@ -91,9 +92,8 @@ public final class Cluster {
   private final List<SimulatedGroup> groups = new ArrayList<>();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Machine, SimulatedGroup> groupsByMachine = new HashMap<>();
-  private final List<Invariant> invariants = new ArrayList<>();
-  private final Map<Invariant, Long> watchedClusters = new HashMap<>();
-  private final Map<Invariant, SimulatedGroup> watchedGroups = new HashMap<>();
+  private final Invariants invariants = new Invariants();
+  private final Standings standings;
   private boolean isWithinFaultModel = true;
   private final List<Limits> limitsAsked;
 
@@ -114,6 +114,7 @@ public final class Cluster {
     floors = source == null ? new OneFloor(this) : source.floors;
     lag = source == null ? new ServesWithinLag(this) : source.lag;
     states = source == null ? new OneStatePerSeq(this) : source.states;
+    standings = source == null ? new Standings() : source.standings;
     limitsAsked = source == null ? new ArrayList<>() : source.limitsAsked;
     limitsAsked.add(layout.limits());
     Config config = new Config(layout.schema().toJson(), layout.limits());
@@ -132,14 +133,16 @@ public final class Cluster {
       }
     }
     history = new OneHistory(this);
-    watchThisCluster(within(primaryGroup(), history));
+    watchThisCluster(invariants.within(primaryGroup(), history));
     groups.forEach(
-        group -> invariants.addFirst(within(group, new PassedPrimaryIsIdle(this, group.id()))));
+        group ->
+            invariants.addFirst(
+                invariants.within(group, new PassedPrimaryIsIdle(this, group.id()))));
     rounds = new OneOrderOfRounds(this);
     if (source == null) {
       watchThisCluster(rounds);
     }
-    invariants.add(within(primaryGroup(), doubts));
+    invariants.add(invariants.within(primaryGroup(), doubts));
     invariants.add(schemas);
     invariants.add(synonyms);
     invariants.add(floors);
@@ -147,17 +150,18 @@ public final class Cluster {
     for (SimulatedGroup partition : groups.subList(1, groups.size())) {
       OneHistory own = new OneHistory(this);
       partitionHistories.put(partition, own);
-      watchThisCluster(within(partition, own));
+      watchThisCluster(invariants.within(partition, own));
       watchDurability(partition, own);
-      invariants.add(within(partition, new SeqJumpsOnlyInDoubt(this)));
+      invariants.add(invariants.within(partition, new SeqJumpsOnlyInDoubt(this)));
       coordinator.observe(
           partition.id(), roster -> check(clusterId, partition, each -> each.afterRoster(roster)));
     }
     watchThisCluster(lag);
     invariants.add(states);
-    groups.forEach(group -> invariants.add(within(group, new PinsExpire(this))));
+    groups.forEach(group -> invariants.add(invariants.within(group, new PinsExpire(this))));
     invariants.add(new FailedSyncIsFatal(this));
-    groups.forEach(group -> invariants.add(within(group, new Milestones(this, group.id()))));
+    groups.forEach(
+        group -> invariants.add(invariants.within(group, new Milestones(this, group.id()))));
     coordinator.observe(this::afterRoster);
     coordinator.observeShelved(this::afterShelvedRecord);
   }
@@ -205,20 +209,13 @@ public final class Cluster {
   }
 
   private void watchDurability(SimulatedGroup group, OneHistory ofGroup) {
-    watchThisCluster(within(group, new CommittedIsDurable(this, ofGroup)));
-    watchThisCluster(within(group, new SyncedIsKept(this, ofGroup)));
-    watchThisCluster(within(group, new LogOutlastsItsCopying(this, ofGroup)));
-  }
-
-  /** Shows the invariant only that group's machines and rosters. */
-  private Invariant within(SimulatedGroup group, Invariant invariant) {
-    watchedGroups.put(invariant, group);
-    return invariant;
+    watchThisCluster(invariants.within(group, new CommittedIsDurable(this, ofGroup)));
+    watchThisCluster(invariants.within(group, new SyncedIsKept(this, ofGroup)));
+    watchThisCluster(invariants.within(group, new LogOutlastsItsCopying(this, ofGroup)));
   }
 
   private void watchThisCluster(Invariant invariant) {
-    invariants.add(invariant);
-    watchedClusters.put(invariant, clusterId);
+    invariants.addFor(clusterId, invariant);
   }
 
   /** The nodes of a cluster that has been replaced are still held to its own history. */
@@ -230,11 +227,11 @@ public final class Cluster {
       partitionHistories.replaceAll((_, own) -> own.ofNewCluster());
       rounds = rounds.ofNewCluster();
       if (isWithinFaultModel) {
-        watchThisCluster(within(primaryGroup(), history));
+        watchThisCluster(invariants.within(primaryGroup(), history));
         watchThisCluster(rounds);
         partitionHistories.forEach(
             (partition, own) -> {
-              watchThisCluster(within(partition, own));
+              watchThisCluster(invariants.within(partition, own));
               watchDurability(partition, own);
             });
         watchDurability(primaryGroup(), history);
@@ -250,27 +247,26 @@ public final class Cluster {
         record.clusterId(),
         partition(record.group().partition()),
         invariant -> {
-          if (watchedClusters.containsKey(invariant)) {
+          if (invariants.isForOneCluster(invariant)) {
             invariant.afterRoster(record.roster());
           }
         });
   }
 
-  /** A node that has joined no cluster yet counts as one of the newest. */
   private void check(long ofCluster, SimulatedGroup group, Consumer<Invariant> step) {
-    long id = ofCluster == 0 ? clusterId : ofCluster;
-    for (Invariant invariant : invariants) {
-      if (watchedClusters.getOrDefault(invariant, id) == id
-          && watchedGroups.getOrDefault(invariant, group).equals(group)) {
-        step.accept(invariant);
-      }
-    }
+    standings.noteMove();
+    watching(ofCluster, group).all().forEach(step);
+  }
+
+  /** A node that has joined no cluster yet counts as one of the newest. */
+  private Invariants.Watching watching(long ofCluster, SimulatedGroup group) {
+    return invariants.watching(ofCluster == 0 ? clusterId : ofCluster, group);
   }
 
   /** Stops checking all but that a cluster id and a seq name one state, to show just that. */
   public void checkOnlySeqs() {
     isWithinFaultModel = false;
-    invariants.removeIf(each -> !(each instanceof OneStatePerSeq));
+    invariants.keepOnly(OneStatePerSeq.class::isInstance);
   }
 
   /** Starts every node, and returns once the cluster {@linkplain #isHealthy is healthy}. */
@@ -401,7 +397,7 @@ public final class Cluster {
   /** Stops checking the invariants, for a scenario that loses a committed record on purpose. */
   public void leaveFaultModel() {
     isWithinFaultModel = false;
-    invariants.removeIf(each -> !(each instanceof Milestones));
+    invariants.keepOnly(Milestones.class::isInstance);
   }
 
   public void runFor(Duration time) {
@@ -413,6 +409,11 @@ public final class Cluster {
     if (!world.runUntil(condition, PATIENCE)) {
       throw stuck("waited in vain until " + what);
     }
+  }
+
+  /** How often a node's log, state or role has moved, or a roster has. */
+  public long moves() {
+    return standings.moves();
   }
 
   /** Gives the answer, or throws the {@link Refusal} that came in its place. */
@@ -609,17 +610,17 @@ public final class Cluster {
   }
 
   void afterTask(Machine machine) {
-    if (machine.store().identity().clusterId() != 0) {
-      groupsByMachine.put(machine, group(machine.store().identity().groupId()));
+    Store store = machine.store();
+    boolean isNews = standings.takeNews(machine);
+    if (isNews && store.identity().clusterId() != 0) {
+      groupsByMachine.put(machine, group(store.identity().groupId()));
     }
-    boolean hasOwnConfig = machine.store().lineage().role() == Lineage.Role.COPYING;
-    check(
-        machine.store().identity().clusterId(),
-        groupOf(machine),
-        invariant -> {
-          if (!hasOwnConfig || !List.of(schemas, synonyms, floors).contains(invariant)) {
-            invariant.afterTask(machine);
-          }
-        });
+    boolean hasOwnConfig = store.lineage().role() == Lineage.Role.COPYING;
+    var watching = watching(store.identity().clusterId(), groupOf(machine));
+    for (Invariant invariant : isNews ? watching.all() : watching.ofEveryTask()) {
+      if (!hasOwnConfig || !List.of(schemas, synonyms, floors).contains(invariant)) {
+        invariant.afterTask(machine);
+      }
+    }
   }
 }

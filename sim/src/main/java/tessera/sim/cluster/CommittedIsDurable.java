@@ -14,7 +14,7 @@ import tessera.store.id.LogId;
  * three: by those very runs of the nodes, and whenever the record or the list changes. A sealed
  * primary commits nothing past its seal.
  */
-final class CommittedIsDurable implements Invariant {
+final class CommittedIsDurable implements Invariant.OfStandings {
   private final Cluster cluster;
   private final OneHistory history;
   private final Map<Long, LogId> syncedByIncarnation = new HashMap<>();

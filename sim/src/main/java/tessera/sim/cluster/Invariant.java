@@ -5,6 +5,12 @@ import tessera.store.config.Config;
 
 /** Something that holds at every moment. It throws a violation at the event that breaks it. */
 interface Invariant {
+  /**
+   * One that goes by nothing but {@link Standings}, and not by the time. It is spared the tasks
+   * before which nothing has moved.
+   */
+  interface OfStandings extends Invariant {}
+
   /** The machine is up, and has just run a task or a job. */
   void afterTask(Machine machine);
 

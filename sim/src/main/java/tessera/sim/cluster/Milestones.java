@@ -11,7 +11,7 @@ import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 
 /** Counts what a group has been through, from how its stores and its roster change. */
-final class Milestones implements Invariant {
+final class Milestones implements Invariant.OfStandings {
   private record Seen(SimulatedLoop process, long diskId, LogId last, LogId committed) {}
 
   private final Coverage coverage;

@@ -15,7 +15,7 @@ import tessera.verify.history.History.FloorChange;
  * The version floor only rises, and at the same snapshot on every node, until a forced recovery
  * gives some up.
  */
-final class OneFloor implements Invariant {
+final class OneFloor implements Invariant.OfStandings {
   private final Cluster cluster;
   private final NavigableMap<Long, Long> bySeq = new TreeMap<>(Map.of(0L, 0L));
   private boolean forced;

@@ -31,7 +31,7 @@ import tessera.verify.history.History;
  * No two nodes ever commit different records at one position. Only a forced recovery gives records
  * up, and then only those that its primary lacks.
  */
-final class OneHistory implements Invariant {
+final class OneHistory implements Invariant.OfStandings {
   private record Entry(LogId id, String firstOn) {}
 
   private final Cluster cluster;

@@ -25,7 +25,7 @@ import tessera.verify.history.History;
  * the primary has decided, and always holds what it needs for the rest: a round is neither decided
  * before its {@code PREPARE}s are committed, nor trimmed before every partition has published it.
  */
-final class OneOrderOfRounds implements Invariant {
+final class OneOrderOfRounds implements Invariant.OfStandings {
   /** The furthest state that any node of a partition has committed. */
   private record Progress(LogId last, long round, Optional<Attempt> prepared) {
     static final Progress NONE = new Progress(LogId.START, 0, Optional.empty());

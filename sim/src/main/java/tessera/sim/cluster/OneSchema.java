@@ -10,7 +10,7 @@ import tessera.store.config.Config;
 import tessera.store.id.Epoch;
 
 /** Every node changes its schema at the same snapshot, until a forced recovery gives some up. */
-final class OneSchema implements Invariant {
+final class OneSchema implements Invariant.OfStandings {
   private final Cluster cluster;
   private final NavigableMap<Long, String> bySeq = new TreeMap<>();
   private boolean forced;

@@ -10,7 +10,7 @@ import tessera.store.id.Token;
  * founded. The epoch that logged the seq stands for the state, since {@link OneHistory} compares
  * each epoch's records.
  */
-final class OneStatePerSeq implements Invariant {
+final class OneStatePerSeq implements Invariant.OfStandings {
   private record Name(long clusterId, long seq) {}
 
   private final Cluster cluster;

@@ -10,7 +10,7 @@ import tessera.store.config.SynonymRules;
 import tessera.store.id.Epoch;
 
 /** Every node changes its synonyms at the same snapshot, until a forced recovery gives some up. */
-final class OneThesaurus implements Invariant {
+final class OneThesaurus implements Invariant.OfStandings {
   private final Cluster cluster;
   private final NavigableMap<Long, String> bySeq =
       new TreeMap<>(Map.of(0L, SynonymRules.NONE.json()));

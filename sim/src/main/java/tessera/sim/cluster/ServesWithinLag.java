@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import tessera.cluster.group.Roster;
 import tessera.store.Store;
@@ -23,6 +24,7 @@ final class ServesWithinLag implements Invariant {
 
   private final List<LagLimit> limits = new ArrayList<>();
   private LogId newest = LogId.START;
+  private long highestSeq;
   private long timeline;
   private boolean forced;
 
@@ -51,26 +53,29 @@ final class ServesWithinLag implements Invariant {
       noteLimit(machine.store());
     }
     long seq = machine.store().snapshots().readableSeq();
-    Map.Entry<Long, Long> lacking = firstReachedNanos.higherEntry(seq);
-    if (lacking == null) {
-      firstReachedNanos.putIfAbsent(seq, nowNanos);
+    if (seq > highestSeq) {
+      highestSeq = seq;
+      firstReachedNanos.put(seq, nowNanos);
+    }
+    if (seq == highestSeq) {
       return;
     }
+    Map.Entry<Long, Long> lacking = Objects.requireNonNull(firstReachedNanos.higherEntry(seq));
     long lagNanos = nowNanos - lacking.getValue();
     if (machine.isServing() && lagNanos > limitNanos(machine)) {
       throw cluster.stuck(
           "%s serves without seq %d, committed %.3f s ago, under its limit of %s and those of %s"
-              .formatted(
-                  machine,
-                  lacking.getKey(),
-                  lagNanos / 1e9,
-                  machine.store().config().orElseThrow().enforcedMaxLag(),
-                  limits));
+              .formatted(machine, lacking.getKey(), lagNanos / 1e9, ownLimit(machine), limits));
     }
   }
 
+  /** That of the snapshot which it serves, and which a builder may show before it commits it. */
+  private static Duration ownLimit(Machine machine) {
+    return machine.store().readableConfig().orElseThrow().enforcedMaxLag();
+  }
+
   private long limitNanos(Machine machine) {
-    long ownNanos = machine.store().config().orElseThrow().enforcedMaxLag().toNanos();
+    long ownNanos = ownLimit(machine).toNanos();
     return forced || limits.isEmpty()
         ? ownNanos
         : Math.min(ownNanos, limits.getLast().maxLag().toNanos());

@@ -11,7 +11,7 @@ import tessera.store.id.LogId;
  * A node whose disk is sound never loses a promise, nor a committed record that it has synced:
  * neither by a truncation, nor by a power cut, nor by taking a torn write for damage.
  */
-final class SyncedIsKept implements Invariant {
+final class SyncedIsKept implements Invariant.OfStandings {
   private record Held(Member by, Epoch promised, LogId record) {}
 
   private final Cluster cluster;

@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
 import tessera.store.env.Disk;
@@ -141,7 +140,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public List<String> subdirectories() {
-    return List.copyOf(copies.keySet());
+    return copies.isEmpty() ? List.of() : List.copyOf(copies.keySet());
   }
 
   /** What a disk would hold that had just the files of this subdirectory. */
@@ -160,9 +159,14 @@ public final class SimulatedDisk implements Disk {
 
   public long usedBytes() {
     releaseOrphans();
-    return Stream.concat(visible.values().stream(), orphans.stream())
-        .mapToLong(inode -> inode.content().allocatedBytes())
-        .sum();
+    long used = 0;
+    for (Inode inode : visible.values()) {
+      used += inode.content().allocatedBytes();
+    }
+    for (Inode inode : orphans) {
+      used += inode.content().allocatedBytes();
+    }
+    return used;
   }
 
   /** How many deleted files still take room. */

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -111,6 +111,13 @@ public final class SimulatedNetwork {
     }
   }
 
+  private static final class Connection {
+    private long lastArrivalNanos;
+
+    /** The address of the wrong machine, if it leads to one. */
+    private @Nullable String misdirectedTo;
+  }
+
   private record Endpoint(Loop loop, Network.Listener listener) {}
 
   /** The time that a sender's batches need on throttled links, and when the last has crossed. */
@@ -129,12 +136,9 @@ public final class SimulatedNetwork {
 
   private final World world;
   private final Dice dice;
-  private final Map<String, Endpoint> endpoints = new TreeMap<>();
+  private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final List<String> refusing = new ArrayList<>();
-  private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
-
-  /** The connections that lead to the wrong machine, with that machine's address. */
-  private final Map<Link, String> misdirected = new HashMap<>();
+  private final Map<Link, Connection> connections = new HashMap<>();
 
   private final Map<String, Crossing> crossings = new HashMap<>();
 
@@ -143,7 +147,7 @@ public final class SimulatedNetwork {
 
   private final List<Rule> rules = new ArrayList<>();
   private final SimulatedAsks asks = new SimulatedAsks(this);
-  private Consumer<Packet> observer = _ -> {};
+  private final List<Consumer<Packet>> observers = new CopyOnWriteArrayList<>();
   private long latencyNanos = 200_000;
   private Predicate<Packet> distant = _ -> false;
   private long distanceNanos;
@@ -214,7 +218,12 @@ public final class SimulatedNetwork {
 
   public void listen(String address, Loop loop, Network.Listener listener) {
     refusing.remove(address);
-    misdirected.keySet().removeIf(link -> link.from().equals(address));
+    connections.forEach(
+        (link, connection) -> {
+          if (link.from().equals(address)) {
+            connection.misdirectedTo = null;
+          }
+        });
     endpoints.put(address, new Endpoint(loop, listener));
   }
 
@@ -222,7 +231,7 @@ public final class SimulatedNetwork {
   public void refuse(String address) {
     endpoints.remove(address);
     refusing.add(address);
-    endpoints.keySet().forEach(peer -> hintDisconnected(peer, address));
+    endpoints.keySet().stream().sorted().forEach(peer -> hintDisconnected(peer, address));
   }
 
   public boolean refuses(String address) {
@@ -257,7 +266,7 @@ public final class SimulatedNetwork {
 
   /** Shows the observer every packet as it is sent. */
   public void observe(Consumer<Packet> next) {
-    observer = observer.andThen(next);
+    observers.add(next);
   }
 
   public Rule drop(Predicate<Packet> chosen) {
@@ -301,8 +310,9 @@ public final class SimulatedNetwork {
         chosen.and(packet -> packet.isDialled() && List.of(one, other).contains(packet.to())),
         (_, packet) -> {
           String reached = packet.to().equals(one) ? other : one;
-          misdirected.put(Link.of(packet), reached);
-          transmit(packet, reached, 0);
+          Connection connection = connectionOf(packet);
+          connection.misdirectedTo = reached;
+          transmit(packet, connection, reached, 0);
         });
   }
 
@@ -368,7 +378,9 @@ public final class SimulatedNetwork {
   }
 
   private void send(Packet packet) {
-    observer.accept(packet);
+    for (Consumer<Packet> observer : observers) {
+      observer.accept(packet);
+    }
     route(packet);
   }
 
@@ -383,25 +395,31 @@ public final class SimulatedNetwork {
     transmit(packet, 0);
   }
 
-  private void transmit(Packet packet, long extraNanos) {
-    Link link = Link.of(packet);
-    if (world.nanos() - lastArrivalNanos.getOrDefault(link, 0L) > IDLE_LIMIT.toNanos()) {
-      misdirected.remove(link);
-    }
-    String astray = packet.isDialled() ? misdirected.get(link) : null;
-    transmit(packet, astray == null ? packet.to() : astray, extraNanos);
+  private Connection connectionOf(Packet packet) {
+    return connections.computeIfAbsent(Link.of(packet), _ -> new Connection());
   }
 
-  private void transmit(Packet packet, String reached, long extraNanos) {
-    long dueNanos =
-        lastArrivalNanos.merge(
-            Link.of(packet),
-            world.nanos()
-                + dice.latencyNanos(latencyNanos)
-                + extraNanos
-                + (distant.test(packet) ? distanceNanos : 0),
-            Math::max);
-    world.afterNanos(dueNanos - world.nanos(), () -> arrive(packet, reached));
+  private void endMisdirection(Packet packet, String reached) {
+    Connection connection = connectionOf(packet);
+    if (reached.equals(connection.misdirectedTo)) {
+      connection.misdirectedTo = null;
+    }
+  }
+
+  private void transmit(Packet packet, long extraNanos) {
+    Connection connection = connectionOf(packet);
+    if (world.nanos() - connection.lastArrivalNanos > IDLE_LIMIT.toNanos()) {
+      connection.misdirectedTo = null;
+    }
+    String astray = packet.isDialled() ? connection.misdirectedTo : null;
+    transmit(packet, connection, astray == null ? packet.to() : astray, extraNanos);
+  }
+
+  private void transmit(Packet packet, Connection connection, String reached, long extraNanos) {
+    long takenNanos =
+        dice.latencyNanos(latencyNanos) + extraNanos + (distant.test(packet) ? distanceNanos : 0);
+    connection.lastArrivalNanos = Math.max(connection.lastArrivalNanos, world.nanos() + takenNanos);
+    world.afterNanos(connection.lastArrivalNanos - world.nanos(), () -> arrive(packet, reached));
   }
 
   private void arrive(Packet packet, String reached) {
@@ -411,7 +429,7 @@ public final class SimulatedNetwork {
       endpoint.loop().execute(() -> deliver(packet, reached, endpoint.listener()));
       return;
     }
-    misdirected.remove(Link.of(packet), reached);
+    endMisdirection(packet, reached);
     if (errand != null && refusing.contains(reached)) {
       errand.refused().run();
     } else if (refusing.contains(reached)) {
@@ -446,7 +464,7 @@ public final class SimulatedNetwork {
     boolean isWanted =
         errand == null ? listener.received(packet.envelope()) : errand.arrive().test(reached);
     if (!isWanted) {
-      misdirected.remove(Link.of(packet), reached);
+      endMisdirection(packet, reached);
       if (errand != null) {
         errand.refused().run();
       }

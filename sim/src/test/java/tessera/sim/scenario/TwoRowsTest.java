@@ -200,6 +200,23 @@ class TwoRowsTest extends PartitionScenario {
     assertThat(builder.isServing()).as("whether it serves past the new limit").isFalse();
   }
 
+  @Test
+  void aLoneBuilderIsFreeOfAPendingLagLimitThatWasReplaced() {
+    start();
+    var _ = cluster.setLimits(p, limits().withMaxLag(ofSeconds(1)));
+    cluster.await(
+        "the builder has it", () -> builder.store().config().orElseThrow().pendingLag() != null);
+    standby.cutPower();
+    var _ = cluster.setLimits(p, limits().withMaxLag(ofSeconds(4)));
+    cluster.runFor(ofSeconds(2));
+    drop(around(builder));
+    save(sell(B));
+    cluster.runFor(ofSeconds(2));
+    assertThat(builder.isServing()).isTrue();
+    cluster.runFor(ofSeconds(2));
+    assertThat(builder.isServing()).isFalse();
+  }
+
   @Override
   void start() {
     start(Layout.of(2).withPartitions(2));

@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -192,12 +191,14 @@ public final class BlobStore implements Blobs {
 
   /** On a primary: the files that it has made, and that may yet be brought into use. */
   public List<Blob> pending() {
-    return Stream.concat(
-            uncommitted.values().stream().flatMap(List::stream),
-            held.values().stream()
-                .filter(own -> !own.claimed && own.extent.file().isLeased())
-                .map(own -> own.blob))
-        .toList();
+    List<Blob> pending = new ArrayList<>();
+    uncommitted.values().forEach(pending::addAll);
+    for (var own : held.values()) {
+      if (!own.claimed && own.extent.file().isLeased()) {
+        pending.add(own.blob);
+      }
+    }
+    return pending;
   }
 
   /** Holds and claims a blob that recovery found named. Its content is checked as it is used. */

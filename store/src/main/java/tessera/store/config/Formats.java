@@ -5,7 +5,6 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 import java.util.Optional;
 import java.util.function.IntBinaryOperator;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import tessera.index.Refusal;
 import tessera.index.segment.Segment;
 import tessera.index.text.Analysis;
@@ -48,12 +47,10 @@ public record Formats(int wire, int log, int segment, int analysis) {
 
     /** Why a node of this release cannot work with these formats, if it cannot. */
     public Optional<String> objectionTo(Formats used) {
-      return Stream.of(
-              objection("wire", Formats::wire, used), objection("log", Formats::log, used),
-              objection("segment", Formats::segment, used),
-                  objection("analysis", Formats::analysis, used))
-          .flatMap(Optional::stream)
-          .findFirst();
+      return objection("wire", Formats::wire, used)
+          .or(() -> objection("log", Formats::log, used))
+          .or(() -> objection("segment", Formats::segment, used))
+          .or(() -> objection("analysis", Formats::analysis, used));
     }
 
     private Optional<String> objection(String name, ToIntFunction<Formats> version, Formats used) {

@@ -285,7 +285,9 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
 
   /** Those of versions, and then those of listings. */
   public List<StoredSegment> allSegments() {
-    return Stream.concat(versions().stream(), segments().stream()).toList();
+    return versions().isEmpty()
+        ? segments()
+        : Stream.concat(versions().stream(), segments().stream()).toList();
   }
 
   public Optional<StoredSegment> segment(PartId part) {

@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -458,10 +457,12 @@ public final class SnapshotRegistry implements Snapshots {
   @Override
   public void noteRead(Collection<Long> seqs) {
     long nowNanos = nanos.getAsLong();
-    seqs.stream()
-        .map(newestBySeq::get)
-        .filter(Objects::nonNull)
-        .forEach(state -> state.markRead(nowNanos));
+    for (Long seq : seqs) {
+      SnapshotState state = newestBySeq.get(seq);
+      if (state != null) {
+        state.markRead(nowNanos);
+      }
+    }
   }
 
   @Override

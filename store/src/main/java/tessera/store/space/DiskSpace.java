@@ -471,7 +471,11 @@ public final class DiskSpace {
   }
 
   private long unwrittenBytes() {
-    return reservations.stream().mapToLong(Reservation::unwrittenBytes).sum();
+    long bytes = 0;
+    for (Reservation reservation : reservations) {
+      bytes += reservation.unwrittenBytes();
+    }
+    return bytes;
   }
 
   /** They may take half of what no job was given, so that writes and snapshots keep the rest. */

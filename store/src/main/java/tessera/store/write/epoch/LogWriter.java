@@ -3,11 +3,12 @@ package tessera.store.write.epoch;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -175,9 +176,12 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   @Override
   public List<Blob> offers() {
-    return copier != null
-        ? copier.offers()
-        : Stream.concat(merges.offers().stream(), bulkFlusher.offer().stream()).toList();
+    if (copier != null) {
+      return copier.offers();
+    }
+    List<Blob> offers = new ArrayList<>(merges.offers());
+    bulkFlusher.offer().ifPresent(offers::add);
+    return offers;
   }
 
   @Override
@@ -189,7 +193,9 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   @Override
   public List<Blob> pendingFiles() {
-    return Stream.concat(offers().stream(), blobs.pending().stream()).distinct().toList();
+    Set<Blob> files = new LinkedHashSet<>(offers());
+    files.addAll(blobs.pending());
+    return List.copyOf(files);
   }
 
   @Override
