@@ -50,7 +50,7 @@ class RandomRequestsIT extends InBothLayouts {
       ObjectNode export = requests.export().setAll(terms);
       assertThat(driver.export(anyOf(nodes), export, Driver.Pace.FLAT_OUT).isDone()).isTrue();
       for (int i = 0; i < 5; i++) {
-        turnPages(driver, requests.page().setAll(terms), i == 0);
+        turnPages(driver, requests.pageOfSomeFields().setAll(terms), i == 0);
       }
     }
     bed.assertPromisesKept();

@@ -31,6 +31,9 @@ final class QueryOptions {
   private static final Map<String, String> BOUNDS =
       Map.of("<", "lt", "<=", "lte", ">", "gt", ">=", "gte");
 
+  @Option(names = "--in", split = ",", paramLabel = "FIELD", description = "Search only these.")
+  @Nullable List<String> in;
+
   @Option(names = "--prefix", description = "The last word may be the start of a word.")
   boolean prefix;
 
@@ -71,6 +74,7 @@ final class QueryOptions {
       }
     }
     return Query.of(words)
+        .with("in", in)
         .with("prefix", prefix)
         .with("typos", typos)
         .with("match", match)

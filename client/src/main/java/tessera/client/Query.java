@@ -76,6 +76,11 @@ public final class Query {
     return with("preset", "shopper");
   }
 
+  /** Seeks the words as if only these fields were searched. */
+  public Query in(String... fields) {
+    return with("in", List.of(fields));
+  }
+
   /** Lets the last word be the start of a word, as it is while a shopper types. */
   public Query prefix() {
     return with("prefix", true);

@@ -47,6 +47,7 @@ paths:
       summary: Search, with the members as parameters
       parameters:
         - {name: q, in: query, schema: {type: string}}
+        - {name: in, in: query, description: Names with commas between., schema: {type: string}}
         - {name: preset, in: query, schema: {type: string, enum: [shopper]}}
         - {name: prefix, in: query, schema: {type: boolean}}
         - {name: typos, in: query, schema: {type: boolean}}
@@ -475,7 +476,8 @@ paths:
               type: object
               properties:
                 fields: {$ref: "#/components/schemas/NewFields"}
-                analysis: {type: integer, minimum: 1, maximum: 5, description: The newest by default.}
+                analysis: {type: integer, minimum: 1, maximum: 6, description: The newest by default.}
+                index_by_field: {type: boolean}
                 rank: {type: string, description: "It cannot change, but a whole schema file may be sent."}
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}
@@ -1080,6 +1082,13 @@ components:
       description: What a search and an export have in common.
       properties:
         q: {type: string, description: Words that must each be in some searched field.}
+        in:
+          type: array
+          minItems: 1
+          items: {type: string}
+          description: >-
+            `q` is matched, scored and highlighted as if only these fields were searched. Unless the schema
+            has `index_by_field`, they must be just the headline fields.
         prefix: {type: boolean, description: The last word may be the start of a word.}
         typos: {type: boolean, description: Words may be slightly misspelt.}
         match:
@@ -1494,7 +1503,11 @@ components:
         headline: {type: boolean}
         places: {type: integer, minimum: 0, maximum: 18}
         dimensions: {type: integer, minimum: 2, maximum: 4096}
-        language: {type: string, enum: [cs, da, de, en, es, fi, fr, it, nl, "no", pt, ru, sv, tr]}
+        language: {$ref: "#/components/schemas/Language"}
+    Language:
+      type: string
+      description: A synonym rule that names one applies only in the fields that do.
+      enum: [cs, da, de, en, es, fi, fr, it, nl, "no", pt, ru, sv, tr]
     Schema:
       type: object
       required: [fields, rank]
@@ -1502,6 +1515,7 @@ components:
         fields: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
         rank: {type: string}
         analysis: {type: integer, description: "The version of the rules for text. An answer leaves it out if it is 1, though in a file that means the newest."}
+        index_by_field: {type: boolean, description: Whether `in` may name any searched fields. It is the default if fields name two languages or more.}
     Offsets:
       type: object
       required: [offsets]
@@ -1557,12 +1571,14 @@ components:
             required: [words]
             properties:
               words: {type: array, minItems: 2, items: {type: string}}
+              language: {$ref: "#/components/schemas/Language"}
           - type: object
             description: Each of `from` also finds each of `to`.
             required: [from, to]
             properties:
               from: {$ref: "#/components/schemas/Phrases"}
               to: {$ref: "#/components/schemas/Phrases"}
+              language: {$ref: "#/components/schemas/Language"}
     Phrases:
       oneOf:
         - {type: string}

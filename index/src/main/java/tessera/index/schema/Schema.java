@@ -2,15 +2,16 @@ package tessera.index.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.index.schema.SearchedFields.Lists;
 import tessera.index.text.Analysis;
 import tessera.index.vector.Codebook;
 
@@ -40,26 +41,30 @@ public final class Schema {
   private final List<Field> fields;
   private final Map<String, Field> byName = new HashMap<>();
   private final Field rank;
-  private final Analysis analysis;
+  private final SearchedFields searched;
+  private final boolean isIndexedByField;
   private final List<Field> vectorFields;
   private final Map<String, Codebook> codebooks;
   private final String json;
   private final long fingerprint;
   private final byte[][] jsonLabels;
 
-  Schema(List<Field> fields, Field rank, int analysisVersion, Map<String, Codebook> codebooks) {
+  Schema(
+      List<Field> fields,
+      Field rank,
+      int analysisVersion,
+      boolean isIndexedByField,
+      Map<String, Codebook> codebooks) {
+    this.isIndexedByField = isIndexedByField;
     this.codebooks = codebooks;
     vectorFields = fields.stream().filter(field -> field.type() == FieldType.VECTOR).toList();
     this.fields = List.copyOf(fields);
     this.rank = rank;
-    analysis =
-        new Analysis(
-            analysisVersion,
-            fields.stream().map(Field::language).filter(Objects::nonNull).distinct().toList(),
-            fields.stream()
-                .anyMatch(field -> field.type() == FieldType.TEXT && field.language() == null));
+    searched =
+        new SearchedFields(
+            fields.stream().filter(Field::searched).toList(), Lists.SHARED, analysisVersion);
     fields.forEach(field -> byName.put(field.name(), field));
-    json = SchemaFile.write(fields, rank, analysisVersion, codebooks);
+    json = SchemaFile.write(fields, rank, analysisVersion, isIndexedByField, codebooks);
     // A schema's names have no character that JSON escapes.
     jsonLabels =
         fields.stream()
@@ -111,12 +116,14 @@ public final class Schema {
   public Schema withCodebook(Field field, Codebook codebook) {
     Map<String, Codebook> all = new HashMap<>(codebooks);
     all.put(field.name(), codebook);
-    return new Schema(fields, rank, analysis.version(), all);
+    return new Schema(fields, rank, analysis().version(), isIndexedByField, all);
   }
 
   /** What its users have said of it. */
   public Schema withoutCodebooks() {
-    return codebooks.isEmpty() ? this : new Schema(fields, rank, analysis.version(), Map.of());
+    return codebooks.isEmpty()
+        ? this
+        : new Schema(fields, rank, analysis().version(), isIndexedByField, Map.of());
   }
 
   /** The same, of what {@link #toJson} gave. */
@@ -170,7 +177,30 @@ public final class Schema {
   }
 
   public Analysis analysis() {
-    return analysis;
+    return searched.analysis;
+  }
+
+  /** Whether each searched field has lists of its own words too. */
+  public boolean isIndexedByField() {
+    return isIndexedByField;
+  }
+
+  public SearchedFields searched() {
+    return searched;
+  }
+
+  /** Some of the searched fields. Empty if the index cannot tell their words from the others'. */
+  public Optional<SearchedFields> searched(Collection<Field> chosen) {
+    List<Field> some = searched.fields.stream().filter(chosen::contains).toList();
+    if (some.size() == searched.fields.size()) {
+      return Optional.of(searched);
+    }
+    if (isIndexedByField) {
+      return Optional.of(new SearchedFields(some, Lists.OWN, analysis().version()));
+    }
+    return some.equals(fields.stream().filter(Field::headline).toList())
+        ? Optional.of(new SearchedFields(some, Lists.HEADLINE, analysis().version()))
+        : Optional.empty();
   }
 
   /** Whether a request that was read for the other need not be read again for this one. */

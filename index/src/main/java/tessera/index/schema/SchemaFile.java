@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +25,14 @@ import tools.jackson.databind.node.ObjectNode;
  * <pre>
  * {"fields": {NAME: {"type": TYPE, "searched": BOOL, "headline": BOOL, "places": INT,
  *                    "language": CODE, "dimensions": INT}, ...},
- *  "rank": NAME, "analysis": INT, "codebooks": {NAME: TEXT, ...}}
+ *  "rank": NAME, "analysis": INT, "index_by_field": BOOL, "codebooks": {NAME: TEXT, ...}}
  * </pre>
  */
 final class SchemaFile {
   private static final Field ID = new Field(0, "id", FieldType.ID, false, false, 0, 0, null);
   private static final Pattern NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{M}\\p{N}_-]{0,63}");
-  private static final List<String> MEMBERS = List.of("fields", "rank", "analysis");
+  private static final String BY_FIELD = "index_by_field";
+  private static final List<String> MEMBERS = List.of("fields", "rank", "analysis", BY_FIELD);
   private static final int MAX_PLACES = 18;
   private static final int MAX_VECTOR_FIELDS = 4;
 
@@ -45,7 +47,11 @@ final class SchemaFile {
    * by a hash of this text.
    */
   static String write(
-      List<Field> fields, Field rank, int analysis, Map<String, Codebook> codebooks) {
+      List<Field> fields,
+      Field rank,
+      int analysis,
+      boolean byField,
+      Map<String, Codebook> codebooks) {
     ObjectNode file = Json.MAPPER.createObjectNode();
     ObjectNode definitions = file.putObject("fields");
     for (Field field : fields) {
@@ -65,6 +71,9 @@ final class SchemaFile {
     file.put("rank", rank.name());
     if (analysis != Analysis.OLDEST_VERSION) {
       file.put("analysis", analysis);
+    }
+    if (byField || isUsuallyByField(fields, analysis)) {
+      file.put(BY_FIELD, byField);
     }
     new TreeMap<>(codebooks)
         .forEach((name, codebook) -> file.withObjectProperty(CODEBOOKS).put(name, codebook.text()));
@@ -88,8 +97,7 @@ final class SchemaFile {
       try {
         Field field = field(fields.size(), entry.getKey(), entry.getValue());
         require(
-            field.language() == null || analysis > Analysis.OLDEST_VERSION,
-            "a language needs analysis 2, to which a cluster moves by a re-index");
+            field.language() == null || analysis > Analysis.OLDEST_VERSION, needs("a language", 2));
         if (field.type() != FieldType.ID) {
           fields.add(field);
         }
@@ -104,16 +112,33 @@ final class SchemaFile {
         fields.stream().filter(field -> field.type() == FieldType.VECTOR).count()
             <= MAX_VECTOR_FIELDS,
         "a schema may have up to " + MAX_VECTOR_FIELDS + " vector fields");
+    boolean byField = flag(file, BY_FIELD, isUsuallyByField(fields, analysis));
+    require(
+        !byField || analysis >= Analysis.SIXTH_VERSION, needs(BY_FIELD, Analysis.SIXTH_VERSION));
     String rank = file.path("rank").stringValue("");
     return fields.stream()
         .filter(field -> field.name().equals(rank) && field.type().isOrdered())
         .filter(field -> field.type() != FieldType.BOOLEAN)
         .findFirst()
-        .map(field -> new Schema(fields, field, analysis, codebooks(codebooks, fields)))
+        .map(field -> new Schema(fields, field, analysis, byField, codebooks(codebooks, fields)))
         .orElseThrow(
             () ->
                 INVALID_REQUEST.because(
                     "\"rank\" must name a decimal, integer, time or number field"));
+  }
+
+  /**
+   * Lists by field let a search's {@code in} name any fields. They slow every write of text, so
+   * only a schema of several languages has them unasked. Turn them on wherever {@code in} is to
+   * name other fields than the headline's. See journal/chosen-fields.md.
+   */
+  private static boolean isUsuallyByField(List<Field> fields, int analysis) {
+    return analysis >= Analysis.SIXTH_VERSION
+        && fields.stream().map(Field::language).filter(Objects::nonNull).distinct().count() > 1;
+  }
+
+  private static String needs(String what, int analysis) {
+    return "%s needs analysis %d, to which a cluster moves by a re-index".formatted(what, analysis);
   }
 
   static Schema extend(Schema schema, JsonNode definitions) {
@@ -223,14 +248,7 @@ final class SchemaFile {
   }
 
   private static @Nullable Language language(JsonNode definition) {
-    if (!definition.has("language")) {
-      return null;
-    }
-    List<Language> languages = List.of(Language.values());
-    List<String> codes = languages.stream().map(Language::code).toList();
-    int index = codes.indexOf(definition.path("language").stringValue(""));
-    require(index >= 0, "\"language\" must be one of " + String.join(", ", codes));
-    return languages.get(index);
+    return definition.has("language") ? Language.of(definition.get("language")) : null;
   }
 
   private static FieldType type(JsonNode definition) {

@@ -35,6 +35,9 @@ public final class StoredHeadline {
     HeadlineSplitter splitter = new HeadlineSplitter(schema.analysis(), tokens);
     for (Field field : fields) {
       for (String value : text.of(listing, field)) {
+        if (schema.isIndexedByField()) {
+          splitter.enterField(field.ordinal());
+        }
         splitter.add(new BytesRef(value), field.type() == FieldType.TEXT);
       }
     }

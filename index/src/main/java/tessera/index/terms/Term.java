@@ -77,11 +77,6 @@ public final class Term {
     return new BytesRef(key, KIND_BYTES, key.length - KIND_BYTES - 1);
   }
 
-  /** Whether this is a {@link #start} of a word. */
-  public boolean covers(Term word) {
-    return Arrays.mismatch(key, word.key) == key.length - 1;
-  }
-
   public static boolean isStart(BytesRef key) {
     return endsStart(key.bytes[key.offset + key.length - 1]);
   }

@@ -28,7 +28,8 @@ import tessera.index.text.RaisedMarks.Reading;
  */
 public record Analysis(int version, List<Language> languages, boolean hasTextOfNoLanguage) {
   public static final int OLDEST_VERSION = 1;
-  public static final int VERSION = 6;
+  public static final int SIXTH_VERSION = 6;
+  public static final int VERSION = SIXTH_VERSION;
 
   public static final Analysis OLDEST = new Analysis(OLDEST_VERSION, List.of());
 
@@ -62,6 +63,13 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
 
   public Analysis withLanguages(List<Language> others) {
     return new Analysis(version, others);
+  }
+
+  /** With just one of its languages, or as it is if given none of them. */
+  public Analysis narrowedTo(@Nullable Language language) {
+    return language != null && languages.contains(language)
+        ? withLanguages(List.of(language))
+        : this;
   }
 
   /**

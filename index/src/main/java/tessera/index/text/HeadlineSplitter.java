@@ -52,6 +52,11 @@ public final class HeadlineSplitter {
     }
   }
 
+  /** Says which field the next value is of. Only a schema that is indexed by field does. */
+  public void enterField(int ordinal) {
+    HeadlineTokens.appendFieldMark(tokens, ordinal);
+  }
+
   /** What {@link Tokens#of} gives, and sooner if the text is plain. */
   public static List<String> tokensOf(String shown, Analysis analysis) {
     BytesRefBuilder split = new BytesRefBuilder();

@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import java.util.BitSet;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import tessera.index.io.ShortBytes;
@@ -15,7 +16,9 @@ import tessera.index.io.Varints;
  * token     varint length * 4 + 2 if it opens a value + 1 if that is a title; then its UTF-8
  * </pre>
  *
- * <p>A <i>title</i> is the value of a text field, as opposed to a keyword such as a brand.
+ * <p>A <i>title</i> is the value of a text field, as opposed to a keyword such as a brand. If the
+ * schema is indexed by field, a <i>mark</i> comes before each value. It is a token that no query
+ * has: the byte 0xFF, and the field's ordinal.
  */
 public final class HeadlineTokens {
   /**
@@ -31,6 +34,8 @@ public final class HeadlineTokens {
   /** The longest token whose header is one byte. */
   static final int MAX_SHORT_BYTES = Byte.MAX_VALUE >>> LENGTH_SHIFT;
 
+  private static final byte FIELD_SIGN = (byte) 0xFF;
+
   private byte[] bytes = BytesRef.EMPTY_BYTES;
   private int limit;
   private int header;
@@ -40,6 +45,29 @@ public final class HeadlineTokens {
   static void append(BytesRefBuilder headline, int flags, BytesRef token) {
     Varints.append(headline, ((long) token.length << LENGTH_SHIFT) | flags);
     headline.append(token);
+  }
+
+  static void appendFieldMark(BytesRefBuilder headline, int ordinal) {
+    append(headline, OPENS_VALUE, new BytesRef(new byte[] {FIELD_SIGN, (byte) ordinal}));
+  }
+
+  /** Takes from a headline that has marks the values of all but some fields, given by ordinal. */
+  public static void keepFields(BytesRefBuilder headline, BitSet ordinals) {
+    byte[] bytes = headline.bytes();
+    int kept = 0;
+    for (int at = 0, end = headline.length(); at < end; ) {
+      boolean isKept = ordinals.get(Byte.toUnsignedInt(bytes[at + 2]));
+      int from = at + 3;
+      for (at = from; at < end && (bytes[at] < 0 || bytes[at + 1] != FIELD_SIGN); ) {
+        int header = headerAt(bytes, at);
+        at += sizeOf(header) + (header >>> LENGTH_SHIFT);
+      }
+      if (isKept) {
+        System.arraycopy(bytes, from, bytes, kept, at - from);
+        kept += at - from;
+      }
+    }
+    headline.setLength(kept);
   }
 
   /** Moves before the first token, and gives the builder {@linkplain ShortBytes#SLACK slack}. */

@@ -1,13 +1,18 @@
 package tessera.index.text;
 
+import static java.util.stream.Collectors.joining;
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The language of a text field. Besides its usual words, such a field has their stems, as Lucene's
@@ -44,6 +49,18 @@ public enum Language {
     this.code = code;
     stemMark = STEM_SIGN + code + "0";
     this.stopWords = stopWords;
+  }
+
+  /** Reads the member {@code language}, or throws a {@link tessera.index.Refusal}. */
+  public static Language of(JsonNode code) {
+    for (Language language : values()) {
+      if (language.code.equals(code.stringValue(""))) {
+        return language;
+      }
+    }
+    throw INVALID_REQUEST.because(
+        "\"language\" must be one of "
+            + Stream.of(values()).map(Language::code).collect(joining(", ")));
   }
 
   /** Its ISO 639-1 code, by which a schema names it. */

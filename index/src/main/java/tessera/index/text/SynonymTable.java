@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.SearchContext;
@@ -30,6 +31,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class SynonymTable {
   static final int MAX_PHRASE_WORDS = 8;
+  static final String LANGUAGE = "language";
   private static final int MAX_PER_PHRASE = 100;
   private static final int[] NO_RULES = {};
 
@@ -43,6 +45,9 @@ final class SynonymTable {
 
   /** By rule, the numbers of the phrases that it leads to. */
   private final int[][] targets;
+
+  /** By rule, the language to which it is confined, if it names one. */
+  private final @Nullable Language[] languages;
 
   /** Sorted; see {@link Phrase#key}. Under the oldest analysis, words with spaces between. */
   private final PackedStrings keys;
@@ -62,7 +67,7 @@ final class SynonymTable {
 
   final RuleWords words;
 
-  /** By word and whether it is unfinished: whether some part of a split of it has a synonym. */
+  /** By word and how it is read: whether some part of a split of it has a synonym. */
   final WordMemo<Boolean> partsWithSynonyms = new WordMemo<>(1 << 14);
 
   /** Under the oldest analysis it throws a {@link Refusal} that names the rule and the cause. */
@@ -71,8 +76,11 @@ final class SynonymTable {
     require(rules.isArray(), "must be a list of rules");
     Draft draft = new Draft();
     targets = new int[rules.size()][];
+    languages = new Language[rules.size()];
     for (int rule = 0; rule < targets.length; rule++) {
       try {
+        JsonNode code = rules.get(rule).path(LANGUAGE);
+        languages[rule] = code.isMissingNode() ? null : Language.of(code);
         targets[rule] = draft.add(rule, rules.get(rule));
       } catch (Refusal refusal) {
         throw refusal.at("rule " + (rule + 1));
@@ -97,13 +105,19 @@ final class SynonymTable {
     return keys.isEmpty();
   }
 
-  Reader reader() {
-    return new Reader();
+  /** Takes the analysis of the fields that are searched. */
+  Reader reader(Analysis searched) {
+    return new Reader(searched);
   }
 
   /** Looks up the phrases of one query, and makes the text of each synonym just once. */
   final class Reader {
     private final Map<Integer, String> made = new HashMap<>();
+    private final Analysis searched;
+
+    private Reader(Analysis searched) {
+      this.searched = searched;
+    }
 
     /** The synonyms of some words of a query, apart or run together, each once. */
     Set<String> of(List<TypedWord> words) {
@@ -140,7 +154,7 @@ final class SynonymTable {
         Consumer<Synonym> completed,
         SearchContext context) {
       Set<Match> inAnyField = new HashSet<>();
-      boolean mixes = analysis.mixesLanguages();
+      boolean mixes = searched.mixesLanguages();
       lattices.find(
           query,
           word -> !(mixes && Language.isStem(word)),
@@ -149,11 +163,12 @@ final class SynonymTable {
               inAnyField.add(new Match(from, to, phrase, isStart));
             }
             for (int rule : rulesOfLattices[phrase]) {
-              giveTargets(rule, text -> query.replace(from, to, text, isStart ? completed : found));
+              giveTargets(
+                  rule, null, text -> query.replace(from, to, text, isStart ? completed : found));
             }
           },
           context);
-      for (Language language : mixes ? analysis.languages() : List.<Language>of()) {
+      for (Language language : mixes ? searched.languages() : List.<Language>of()) {
         String mark = language.stemMark();
         lattices.find(
             query,
@@ -162,10 +177,7 @@ final class SynonymTable {
               if (!inAnyField.contains(new Match(from, to, phrase, isStart))) {
                 Consumer<Synonym> taker = isStart ? completed : found;
                 for (int rule : rulesOfLattices[phrase]) {
-                  giveTargets(
-                      rule,
-                      text ->
-                          query.replace(from, to, SynonymPhrase.confined(text, language), taker));
+                  giveTargets(rule, language, text -> query.replace(from, to, text, taker));
                 }
               }
             },
@@ -186,15 +198,22 @@ final class SynonymTable {
         for (int rule : phrase.fits(own) ? rulesOfKeys[key] : NO_RULES) {
           if (!taken.get(rule)) {
             taken.set(rule);
-            giveTargets(rule, synonyms::add);
+            giveTargets(rule, null, synonyms::add);
           }
         }
       }
     }
 
-    private void giveTargets(int rule, Consumer<String> texts) {
+    /** Takes the language whose stems have led to the rule, if only those have. */
+    private void giveTargets(int rule, @Nullable Language ofStems, Consumer<String> texts) {
+      Language own = languages[rule];
+      if (own != null && (ofStems == null ? !searched.languages().contains(own) : own != ofStems)) {
+        return;
+      }
+      Language only = own != null && searched.mixesLanguages() ? own : ofStems;
       for (int number : targets[rule]) {
-        texts.accept(made.computeIfAbsent(number, phrases::get));
+        String text = made.computeIfAbsent(number, phrases::get);
+        texts.accept(only == null ? text : SynonymPhrase.confined(text, only));
       }
     }
   }
@@ -260,15 +279,17 @@ final class SynonymTable {
 
     /** Returns the rule's targets. */
     int[] add(int index, JsonNode rule) {
-      boolean mutual = rule.size() == 1 && rule.has("words");
+      Language language = languages[index];
+      int size = rule.size() - (language == null ? 0 : 1);
+      boolean mutual = size == 1 && rule.has("words");
       require(
-          mutual || (rule.size() == 2 && rule.has("from") && rule.has("to")),
-          "must have words, or from and to");
-      List<Given> from = phrases(rule, mutual ? "words" : "from");
-      List<Given> to = mutual ? from : phrases(rule, "to");
+          mutual || (size == 2 && rule.has("from") && rule.has("to")),
+          "must have words, or from and to, and may have a language");
+      List<Given> from = phrases(rule, mutual ? "words" : "from", language);
+      List<Given> to = mutual ? from : phrases(rule, "to", language);
       requireOfOldest(!mutual || from.size() > 1, "words: must hold at least two phrases");
       from.forEach(phrase -> addSource(phrase.parsed, index));
-      return to.stream().mapToInt(this::numberOf).distinct().toArray();
+      return to.stream().mapToInt(phrase -> numberOf(phrase, language)).distinct().toArray();
     }
 
     private void addSource(ParsedQuery phrase, int rule) {
@@ -292,9 +313,10 @@ final class SynonymTable {
     }
 
     /** Under the oldest analysis, whose limits count, phrases with the same words are one. */
-    private int numberOf(Given phrase) {
+    private int numberOf(Given phrase, @Nullable Language language) {
+      String key = analysis.isExtended() ? phrase.text : spaced(phrase.parsed.typed());
       return numbers.computeIfAbsent(
-          analysis.isExtended() ? phrase.text : spaced(phrase.parsed.typed()),
+          language == null ? key : SynonymPhrase.confined(key, language),
           _ -> {
             texts.add(phrase.text);
             return texts.size() - 1;
@@ -355,7 +377,8 @@ final class SynonymTable {
   }
 
   /** One phrase may stand without a list. */
-  private List<Given> phrases(JsonNode rule, String member) {
+  private List<Given> phrases(JsonNode rule, String member, @Nullable Language language) {
+    Analysis own = analysis.narrowedTo(language);
     JsonNode given = rule.get(member);
     List<Given> phrases = new ArrayList<>();
     for (JsonNode phrase : given.isArray() ? given.values() : List.of(given)) {
@@ -364,7 +387,7 @@ final class SynonymTable {
           member + ": must be a string or a list of strings");
       // A cursor ends a phrase with a NUL, which means no more than any control character does.
       String text = phrase.stringValue().replace('\0', '\1');
-      ParsedQuery parsed = analysis.parse(text, false);
+      ParsedQuery parsed = own.parse(text, false);
       if (isWithinLimits(parsed.words())) {
         phrases.add(new Given(text, parsed));
       } else if (!analysis.isExtended()) {

@@ -22,7 +22,8 @@ import tools.jackson.databind.JsonNode;
  *
  * <pre>
  * [{"words": ["sofa", "couch"]},                    each finds the others
- *  {"from": ["apple phone"], "to": ["iphone"]}]     the first also find the second
+ *  {"from": ["apple phone"], "to": ["iphone"]},     the first also find the second
+ *  {"words": ["hose", "jeans"], "language": "de"}]  only in fields of that language
  * </pre>
  */
 public final class Synonyms {
@@ -38,12 +39,17 @@ public final class Synonyms {
 
   private final String json;
   private final Analysis analysis;
+
+  /** The same rules under the analysis of all the searched fields. That one holds the table. */
+  private final Synonyms whole;
+
   private volatile @Nullable SynonymTable table;
 
   /** 0 until it is first needed. */
   private volatile long fingerprint;
 
-  private Synonyms(String json, Analysis analysis) {
+  private Synonyms(String json, Analysis analysis, @Nullable Synonyms whole) {
+    this.whole = whole == null ? this : whole;
     this.json = json;
     this.analysis = analysis;
   }
@@ -63,12 +69,24 @@ public final class Synonyms {
    * them, so neither a node's loop nor its replay of the log ever does.
    */
   public static Synonyms of(String json, Analysis analysis) {
-    return new Synonyms(json, analysis);
+    return new Synonyms(json, analysis, null);
+  }
+
+  /** Whether some rule names a language, given JSON with no spaces between its tokens. */
+  public static boolean nameLanguage(String json) {
+    return json.contains('"' + SynonymTable.LANGUAGE + "\":");
+  }
+
+  /** These, for a search of fields that may have only some of the schema's languages. */
+  public Synonyms under(Analysis ofFields) {
+    return ofFields.equals(analysis) || json.equals(NONE.json)
+        ? this
+        : new Synonyms(json, ofFields, whole);
   }
 
   /** False if the next query that needs them will take long to read the rules. */
   public boolean areReady() {
-    return table != null || json.length() <= QUICKLY_READ_CHARS;
+    return whole.table != null || json.length() <= QUICKLY_READ_CHARS;
   }
 
   /** Reads the rules now, if that takes long. */
@@ -80,10 +98,10 @@ public final class Synonyms {
 
   /** Tells these rules from others, on any node. */
   public long fingerprint() {
-    if (fingerprint == 0) {
-      fingerprint = StringHelper.murmurhash3_x64_128(new BytesRef(json))[0] | 1;
+    if (whole.fingerprint == 0) {
+      whole.fingerprint = StringHelper.murmurhash3_x64_128(new BytesRef(json))[0] | 1;
     }
-    return fingerprint;
+    return whole.fingerprint;
   }
 
   /**
@@ -111,7 +129,7 @@ public final class Synonyms {
       SearchContext context) {
     if (table().needsLattice(query)) {
       Consumer<Synonym> ofStarts = analysis.isExtended() ? completed : _ -> {};
-      table().reader().ofSpellings(new SpellingLattice(query), found, ofStarts, context);
+      table().reader(analysis).ofSpellings(new SpellingLattice(query), found, ofStarts, context);
     }
   }
 
@@ -166,11 +184,16 @@ public final class Synonyms {
       if (word.spelt()
           && table()
               .partsWithSynonyms
-              .of(word.typed(), unfinished, _ -> hasAnyOfParts(word, unfinished, context))) {
+              .of(
+                  word.typed(),
+                  new Reading(unfinished, analysis),
+                  _ -> hasAnyOfParts(word, unfinished, context))) {
         forEachOfParts(word, unfinished, placed, context);
       }
     }
   }
+
+  private record Reading(boolean unfinished, Analysis analysis) {}
 
   private boolean hasAnyOfParts(QueryWord word, boolean unfinished, SearchContext context) {
     boolean[] hasAny = {false};
@@ -202,7 +225,7 @@ public final class Synonyms {
       }
     }
     if (lattice != null) {
-      table().reader().ofSpellings(lattice, found, found, context);
+      table().reader(analysis).ofSpellings(lattice, found, found, context);
     }
   }
 
@@ -218,7 +241,7 @@ public final class Synonyms {
     for (String word : meant) {
       context.check();
       List<TypedWord> words = with(query.typed(), place, word);
-      SynonymTable.Reader rules = table().reader();
+      SynonymTable.Reader rules = table().reader(analysis);
       forEachRun(
           words,
           run -> {
@@ -245,7 +268,7 @@ public final class Synonyms {
       boolean unfinished,
       Consumer<Synonym> found,
       Consumer<Synonym> completed) {
-    SynonymTable.Reader rules = table().reader();
+    SynonymTable.Reader rules = table().reader(analysis);
     forEachRun(words, run -> add(rules.of(run), run, found));
     if (unfinished && analysis.isExtended()) {
       addCompletions(words, completed);
@@ -272,7 +295,7 @@ public final class Synonyms {
           if (endOf(run) == endOf(words)) {
             for (Phrase start : Phrase.ofQuery(run, true)) {
               if (start.text().length() - untyped >= MIN_START_LETTERS) {
-                add(table().reader().ofStart(isWhole ? start.closed() : start), run, found);
+                add(table().reader(analysis).ofStart(isWhole ? start.closed() : start), run, found);
               }
             }
           }
@@ -321,8 +344,8 @@ public final class Synonyms {
   }
 
   private SynonymTable table() {
-    SynonymTable made = table;
-    return made != null ? made : makeTable();
+    SynonymTable made = whole.table;
+    return made != null ? made : whole.makeTable();
   }
 
   /** Others wait, since each would need as long and as much heap. Making it waits for nothing. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -19,7 +20,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tessera.index.terms.Term;
-import tessera.index.text.Analysis;
+import tessera.index.text.FieldWords;
 import tessera.index.text.HeadlineSplitter;
 import tessera.index.vector.StoredVector;
 
@@ -27,7 +28,9 @@ import tessera.index.vector.StoredVector;
  * A listing, analysed and ready for a segment. Immutable, so many threads can prepare them at once.
  */
 public final class Document {
-  /** No text's {@link #buildBytes} are known to be more than so many times its own. */
+  /**
+   * No listing's {@link #buildBytes} are known to be more than so many times its {@link #weight}.
+   */
   public static final int WORST_GROWTH = 1_000;
 
   /** If every term is new: its share of {@link TermOccurrences}, and of what sorts the terms. */
@@ -87,8 +90,11 @@ public final class Document {
         new Listing.Visitor() {
           @Override
           public void string(Field field, BytesRef value) {
-            addTerms(field, value, schema.analysis());
+            addTerms(field, value, schema);
             if (field.headline()) {
+              if (schema.isIndexedByField()) {
+                splitter.enterField(field.ordinal());
+              }
               splitter.add(value, field.type() == FieldType.TEXT);
             }
           }
@@ -113,6 +119,11 @@ public final class Document {
   /** Throws {@code too_large} if the heap could not index it even alone. */
   public static Document of(Listing listing, Schema schema) {
     return new Document(listing, schema);
+  }
+
+  /** A listing's stored bytes, counted twice if each word is indexed twice. */
+  public static long weight(Listing listing, Schema schema) {
+    return (schema.isIndexedByField() ? 2L : 1L) * listing.stored().length;
   }
 
   public Listing listing() {
@@ -233,14 +244,30 @@ public final class Document {
     numbers[2 * field.ordinal() + 1] = sortable;
   }
 
-  private void addTerms(Field field, BytesRef value, Analysis analysis) {
+  private void addTerms(Field field, BytesRef value, Schema schema) {
     if (field.type().hasKeywords()) {
       addTerm(field.ordinal(), value, false);
     }
     if (field.searched()) {
-      analysis.indexWordsDespiteFaults(
-          value, field.language(), word -> addTerm(Term.WORD, word, field.headline()));
+      Consumer<BytesRef> words = word -> addTerm(Term.WORD, word, field.headline());
+      schema
+          .analysis()
+          .indexWordsDespiteFaults(
+              value,
+              field.language(),
+              schema.isIndexedByField() ? alsoMarked(field, words) : words);
     }
+  }
+
+  private static Consumer<BytesRef> alsoMarked(Field field, Consumer<BytesRef> words) {
+    BytesRefBuilder marked = new BytesRefBuilder();
+    marked.copyChars(FieldWords.markOf(field.ordinal()));
+    return word -> {
+      words.accept(word);
+      marked.setLength(FieldWords.MARK_LENGTH);
+      marked.append(word);
+      words.accept(marked.get());
+    };
   }
 
   private void addTerm(int kind, BytesRef text, boolean headline) {

@@ -11,6 +11,7 @@ import tessera.index.postings.DensePostings;
 import tessera.index.postings.PostingList;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
+import tessera.index.text.FieldWords;
 
 /**
  * Adds to a dictionary the union of the lists of all words with one start, wherever so many words
@@ -44,7 +45,8 @@ public final class PrefixLists {
   private int wordCount;
 
   // By the length of each start of the previous key: where its words and its postings begin.
-  private final int[] firstWord = new int[Term.KIND_BYTES + Analysis.MAX_WORD_BYTES + 1];
+  private final int[] firstWord =
+      new int[Term.KIND_BYTES + FieldWords.MARK_LENGTH + Analysis.MAX_WORD_BYTES + 1];
   private final long[] firstPosting = new long[firstWord.length];
 
   PrefixLists(TermDictionaryWriter dictionary, PostingsWriter lists, Arena scratch) {
@@ -64,7 +66,7 @@ public final class PrefixLists {
     int end = key.offset + key.length;
     int shared =
         Arrays.mismatch(previous.bytes(), 0, previous.length(), key.bytes, key.offset, end);
-    closeLongerThan(Math.max(shared, Term.KIND_BYTES));
+    closeLongerThan(Math.max(shared, headLength()));
     for (int length = shared + 1; length <= key.length; length++) {
       firstWord[length] = wordCount;
       firstPosting[length] = pendingCount;
@@ -76,7 +78,14 @@ public final class PrefixLists {
 
   /** Follows the last word. */
   void finish() throws IOException {
-    closeLongerThan(Term.KIND_BYTES);
+    closeLongerThan(headLength());
+  }
+
+  /** How much of the previous key comes before its first letter. */
+  private int headLength() {
+    boolean isMarked =
+        previous.length() > Term.KIND_BYTES && previous.byteAt(Term.KIND_BYTES) == FieldWords.SIGN;
+    return Term.KIND_BYTES + (isMarked ? FieldWords.MARK_LENGTH : 0);
   }
 
   private void closeLongerThan(int kept) throws IOException {
@@ -87,7 +96,7 @@ public final class PrefixLists {
         addUnion(Term.start(start), firstPosting[length]);
       }
     }
-    if (kept == Term.KIND_BYTES) {
+    if (kept == headLength()) {
       pendingCount = 0;
     }
   }

@@ -21,7 +21,7 @@ class SynonymRunsTest {
       for (int second = first + 1; second < word.length(); second++) {
         String query = new StringBuilder(word).insert(second, '-').insert(first, '-').toString();
         List<TypedWord> typed = ANALYSIS.parse(query, false).typed();
-        assertThat(table.reader().of(typed)).as(query).containsExactly("x");
+        assertThat(table.reader(ANALYSIS).of(typed)).as(query).containsExactly("x");
         assertThat(table.mayGoOn(typed.subList(0, 1))).as(query).isTrue();
         assertThat(table.mayGoOn(typed.subList(0, 2))).as(query).isTrue();
       }

@@ -81,8 +81,14 @@ class WordGrowthTest {
     Random random = new Random(1);
     for (String pattern : List.of("#.#0Ü#m x 0###.#0'", " #.#0ü#.#0Ü#'#\uFDFA")) {
       List<String> values = Stream.generate(() -> text(pattern, 200, random)).limit(20).toList();
-      for (Schema schema : List.of(GERMAN, GERMAN.changedBy("{\"analysis\":2}"))) {
-        assertThat(growthOf(values, schema)).as(pattern).isLessThan(Document.WORST_GROWTH);
+      for (Schema schema :
+          List.of(
+              GERMAN,
+              GERMAN.changedBy("{\"analysis\":2}"),
+              GERMAN.changedBy("{\"index_by_field\":true}"))) {
+        assertThat(growthOf(values, schema))
+            .as(pattern)
+            .isLessThan(Document.WORST_GROWTH * (schema.isIndexedByField() ? 2L : 1L));
       }
     }
   }

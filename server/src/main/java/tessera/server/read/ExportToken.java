@@ -35,7 +35,7 @@ record ExportToken(Token snapshot, String selection) {
    */
   static String selectionOf(ObjectNode members, @Nullable String misfits) {
     ObjectNode selecting = Json.MAPPER.createObjectNode().setAll(members);
-    selecting.remove(List.of("part", "prefix", "typos", "match", "synonyms"));
+    selecting.remove(List.of("part", "in", "prefix", "typos", "match", "synonyms"));
     selecting.put("misfits", misfits).removeIf(ExportToken::asksNothing);
     if (selecting.isEmpty()) {
       return "";

@@ -48,11 +48,16 @@ final class KeyRestriction {
           "to");
 
   private final List<String> visible;
-  private final Schema schema;
 
-  private KeyRestriction(List<String> visible, Schema schema) {
+  /** The names of the fields in which the search's words are sought. */
+  private final List<String> searched;
+
+  private KeyRestriction(List<String> visible, JsonNode in, Schema schema) {
+    searched =
+        in.isArray()
+            ? in.valueStream().map(name -> name.stringValue("")).toList()
+            : schema.searched().fields.stream().map(Field::name).toList();
     this.visible = visible;
-    this.schema = schema;
   }
 
   /** The search that is run in its place. Throws {@code invalid_request} if there is none. */
@@ -64,7 +69,7 @@ final class KeyRestriction {
     ObjectNode members = Json.MAPPER.createObjectNode().setAll((ObjectNode) search.members());
     List<String> fields = key.limits().fields();
     if (fields != null) {
-      var restriction = new KeyRestriction(fields, schema);
+      var restriction = new KeyRestriction(fields, members.path("in"), schema);
       // Every order, score and cursor tells of it.
       restriction.requireVisible(schema.rank().name());
       restriction.checkMembers(members);
@@ -97,11 +102,8 @@ final class KeyRestriction {
 
   private void checkMember(String name, JsonNode value) {
     switch (name) {
-      case "q", "explain", "suggest" ->
-          schema.fields().stream()
-              .filter(Field::searched)
-              .map(Field::name)
-              .forEach(this::requireVisible);
+      case "q", "explain", "suggest" -> searched.forEach(this::requireVisible);
+      case "in" -> checkEach(value, this::requireVisible);
       case "scope", "filter", "exclude" -> checkFilter(value);
       case "fields" -> checkEach(value, this::requireVisible);
       case "field", "facets", "distinct", "highlight", "boosts", "candidates" ->

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.text.Synonyms;
 import tessera.index.vector.Codebook;
 
 /**
@@ -124,7 +125,18 @@ public sealed interface ConfigChange {
       if (ifSince != null && ifSince != old.since()) {
         throw INVALID_REQUEST.because("if_since: the synonyms were last set by seq " + old.since());
       }
+      Optional<Refusal> objection = objectionIn(config.formats());
+      if (objection.isPresent()) {
+        throw objection.get();
+      }
       return config.withSynonyms(new SynonymRules(json, nextSeq));
+    }
+
+    @Override
+    public Optional<Refusal> objectionIn(Formats formats) {
+      return formats.hasLog(Formats.SIXTH_LOG) || !Synonyms.nameLanguage(json)
+          ? Optional.empty()
+          : Optional.of(Formats.needsThisRelease("a synonym rule with a language"));
     }
   }
 

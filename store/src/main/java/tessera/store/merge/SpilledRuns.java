@@ -53,7 +53,7 @@ public final class SpilledRuns implements AutoCloseable {
 
   /** Throws as {@link Document#of} does. */
   public void add(Listing listing) {
-    if (listing.stored().length <= LARGE_LISTING_BYTES) {
+    if (Document.weight(listing, schema) <= LARGE_LISTING_BYTES) {
       add(Document.of(listing, schema));
       return;
     }

@@ -83,7 +83,7 @@ record Phrases(Schema schema) {
   Reading read(JsonNode request) {
     String given = request.path("q").asString("");
     String q = request.has("preset") ? given.replaceAll("\\p{Cs}", " ") : given;
-    List<Field> fields = schema.fields().stream().filter(Field::searched).toList();
+    List<Field> fields = Searched.by(request, schema).fields();
     StringBuilder words = new StringBuilder();
     List<Operator> operators = new ArrayList<>();
     int left = request.has("preset") && !request.has(IS_ID) ? MAX_OPERATORS : 0;

@@ -51,7 +51,10 @@ final class Scoring {
     words = typed.stream().map(Plurals::fold).toList();
     unfinished = request.path("prefix").asBoolean(false) && q.equals(q.stripTrailing());
     ParsedQuery query =
-        schema.analysis().parse(q, request.path("prefix").asBoolean(false)).withWordForId();
+        Searched.by(request, schema)
+            .analysis()
+            .parse(q, request.path("prefix").asBoolean(false))
+            .withWordForId();
     hasMeasure = query.hasMeasure();
     int starts = query.starts().isEmpty() ? 0 : 1;
     wordCount = starts + Set.copyOf(query.forms().subList(0, query.words().size() - starts)).size();
@@ -178,7 +181,7 @@ final class Scoring {
   /** The tokens of each value. */
   private List<List<String>> headline(Item item, boolean onlyText) {
     List<List<String>> values = new ArrayList<>();
-    for (Field field : schema.fields()) {
+    for (Field field : Searched.by(request, schema).fields()) {
       if (field.headline() && (!onlyText || field.type() == FieldType.TEXT)) {
         new Filters(schema)
             .values(item, field.name())

@@ -59,7 +59,7 @@ final class Selection {
     this.vocabulary = vocabulary;
     listings = Scoped.of(all, request, schema);
     groups = new Groups(request, schema);
-    searchedFields = schema.fields().stream().filter(Field::searched).toList();
+    searchedFields = Searched.by(request, schema).fields();
     headlineFields = searchedFields.stream().filter(Field::headline).toList();
 
     String query = new Phrases(schema).read(request).words();
@@ -141,8 +141,10 @@ final class Selection {
 
   List<Term> termsOf(String text, Field field) {
     List<Term> terms = new ArrayList<>();
-    analysis.indexWords(
-        text, field.language(), word -> terms.add(vocabulary.word(word.utf8ToString())));
+    if (searchedFields.contains(field)) {
+      analysis.indexWords(
+          text, field.language(), word -> terms.add(vocabulary.word(word.utf8ToString())));
+    }
     return terms;
   }
 

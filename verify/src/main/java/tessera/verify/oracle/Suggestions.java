@@ -82,7 +82,7 @@ record Suggestions(
   }
 
   private boolean finds(String suggestion, Item hit) {
-    ObjectNode search = request.deepCopy().asObject().retain("preset", "synonyms");
+    ObjectNode search = request.deepCopy().asObject().retain("in", "preset", "synonyms");
     search
         .put("q", suggestion)
         .put(Wording.KEEPS_LINKS, true)
@@ -163,7 +163,12 @@ record Suggestions(
   private String next(List<WrittenWord> words) {
     boolean startsWithStopWord =
         !words.isEmpty()
-            && schema.analysis().parse(words.getFirst().text() + " x", false).words().size() == 1;
+            && Searched.by(request, schema)
+                    .analysis()
+                    .parse(words.getFirst().text() + " x", false)
+                    .words()
+                    .size()
+                == 1;
     return String.join(
         " ", words.stream().limit(startsWithStopWord ? 2 : 1).map(WrittenWord::text).toList());
   }
@@ -176,7 +181,7 @@ record Suggestions(
   private Stream<Occurrence> wordsOf(Item hit) {
     List<Occurrence> all = new ArrayList<>();
     int chars = 0;
-    for (Field field : schema.fields().stream().filter(Field::searched).toList()) {
+    for (Field field : Searched.by(request, schema).fields()) {
       for (JsonNode value : new Filters(schema).values(hit, field.name())) {
         String text = value.stringValue();
         if (chars + text.length() <= MAX_CHARS) {

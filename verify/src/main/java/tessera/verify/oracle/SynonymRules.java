@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.index.text.Analysis;
 import tessera.index.text.Compounds;
 import tessera.index.text.Language;
@@ -37,9 +38,13 @@ final class SynonymRules {
 
   /** A phrase that has synonyms, in each of the forms that the questions need. */
   private record Phrase(
-      List<String> forms, List<Joined> listed, Spelling spelling, List<String> synonyms) {}
+      List<String> forms,
+      List<Joined> listed,
+      Spelling spelling,
+      List<String> synonyms,
+      @Nullable Language language) {}
 
-  private record Source(JsonNode rules, Analysis analysis) {}
+  private record Source(JsonNode rules, Analysis ofSchema, Analysis analysis) {}
 
   /** Reading thousands of rules takes far longer than a search, so the latest are kept. */
   private static final Map<Source, SynonymRules> LATEST = new ConcurrentHashMap<>();
@@ -49,30 +54,41 @@ final class SynonymRules {
   private final Analysis analysis;
   private final List<Phrase> phrases = new ArrayList<>();
 
-  static SynonymRules read(JsonNode rules, Analysis analysis) {
-    SynonymRules read = LATEST.get(new Source(rules, analysis));
+  /** Rules are read by the schema's analysis, and queries by that of the fields searched. */
+  static SynonymRules read(JsonNode rules, Analysis ofSchema, Analysis analysis) {
+    SynonymRules read = LATEST.get(new Source(rules, ofSchema, analysis));
     if (read == null) {
       if (LATEST.size() >= MAX_KEPT) {
         LATEST.clear();
       }
-      read = new SynonymRules(rules, analysis);
-      LATEST.put(new Source(rules.deepCopy(), analysis), read);
+      read = new SynonymRules(rules, ofSchema, analysis);
+      LATEST.put(new Source(rules.deepCopy(), ofSchema, analysis), read);
     }
     return read;
   }
 
-  private SynonymRules(JsonNode rules, Analysis analysis) {
+  private SynonymRules(JsonNode rules, Analysis ofSchema, Analysis analysis) {
     this.analysis = analysis;
     for (JsonNode rule : rules) {
-      List<String> synonyms = texts(rule, "to");
-      for (String text : texts(rule, "from")) {
-        ParsedQuery phrase = analysis.parse(text, false);
+      Language language = rule.has("language") ? Language.of(rule.get("language")) : null;
+      if (language != null && !analysis.languages().contains(language)) {
+        continue;
+      }
+      Analysis own = ofSchema.narrowedTo(language);
+      Language only = analysis.mixesLanguages() ? language : null;
+      List<String> synonyms =
+          texts(rule, "to", own).stream()
+              .map(text -> only == null ? text : SynonymPhrase.confined(text, only))
+              .toList();
+      for (String text : texts(rule, "from", own)) {
+        ParsedQuery phrase = own.parse(text, false);
         phrases.add(
             new Phrase(
                 forms(phrase.typed()),
                 listed(phrase.typed()).toList(),
                 new Spelling(phrase, _ -> List.of()),
-                synonyms));
+                synonyms,
+                language));
       }
     }
   }
@@ -133,8 +149,9 @@ final class SynonymRules {
       for (Language language : analysis.languages()) {
         for (Synonym one :
             query.within(List.of(language)).replace(phrase.spelling, ofStarts, phrase.synonyms)) {
-          if (!plain.contains(one)) {
-            String text = SynonymPhrase.confined(one.text(), language);
+          if (!plain.contains(one) && (phrase.language == null || phrase.language == language)) {
+            String text =
+                phrase.language == null ? SynonymPhrase.confined(one.text(), language) : one.text();
             found.add(new Synonym(one.from(), one.to(), text, one.beside()));
           }
         }
@@ -234,7 +251,7 @@ final class SynonymRules {
     return found;
   }
 
-  private List<String> texts(JsonNode rule, String side) {
+  private static List<String> texts(JsonNode rule, String side, Analysis analysis) {
     return Json.values(rule.path(rule.has("words") ? "words" : side)).stream()
         .map(JsonNode::stringValue)
         .filter(phrase -> !analysis.parse(phrase, false).words().isEmpty())

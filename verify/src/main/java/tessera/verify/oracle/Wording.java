@@ -74,16 +74,17 @@ final class Wording {
     this.listings = listings;
     groups = new Groups(request, schema);
     this.vocabulary = vocabulary;
-    analysis = schema.analysis();
-    searchedFields = schema.fields().stream().filter(Field::searched).toList();
+    analysis = Searched.by(request, schema).analysis();
+    searchedFields = Searched.by(request, schema).fields();
     query =
-        schema
-            .analysis()
+        analysis
             .parse(
                 new Phrases(schema).read(request).words(), request.path("prefix").asBoolean(false))
             .withWordForId();
     boolean applies = request.path("synonyms").asBoolean(true);
-    rules = SynonymRules.read(applies ? synonyms : MissingNode.getInstance(), schema.analysis());
+    rules =
+        SynonymRules.read(
+            applies ? synonyms : MissingNode.getInstance(), schema.analysis(), analysis);
     Map<String, Wanted> byWord = new LinkedHashMap<>();
     for (QueryWord word : query.words()) {
       List<String> starts = inPlace.size() == query.words().size() - 1 ? query.starts() : List.of();

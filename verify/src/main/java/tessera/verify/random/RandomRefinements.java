@@ -53,7 +53,7 @@ public final class RandomRefinements {
 
   /** The body of a search for a first page. */
   public ObjectNode search() {
-    ObjectNode search = narrow(requests.page());
+    ObjectNode search = narrow(requests.pageOfSomeFields());
     if (values.oneIn(5)) {
       search.put("sort", "relevance").put("window", 1 + random.nextInt(20)).put("scores", true);
     }

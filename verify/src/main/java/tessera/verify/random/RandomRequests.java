@@ -122,6 +122,15 @@ public final class RandomRequests {
     return new RandomOrders(own, Schema.listings(), pool).vary(search);
   }
 
+  /** A page that may seek its words only in the headline, which must be the default schema's. */
+  public ObjectNode pageOfSomeFields() {
+    ObjectNode page = page();
+    if (page.has("q") && Json.hash(page) % 6 == 0) {
+      page.putArray("in").add("title").add("brand");
+    }
+    return page;
+  }
+
   private JsonNode filter() {
     ObjectNode filter = Json.object();
     addEntries(filter);

@@ -67,7 +67,7 @@ class PartitionedReadsTest extends CatalogueFixture {
       Partitions partitions = divisions.get(i % divisions.size());
       abandon(partitions, requests.page(), 1 + random.nextInt(1 << random.nextInt(9)));
       comparePages(snapshot, List.of(partitions), requests.search());
-      comparePages(snapshot, List.of(partitions), requests.page());
+      comparePages(snapshot, List.of(partitions), requests.pageOfSomeFields());
       compareExport(snapshot, partitions, requests.export());
       compareGets(snapshot, divisions.get(i % 3), requests.gets(), requests.id());
     }

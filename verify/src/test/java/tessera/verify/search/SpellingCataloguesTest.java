@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomLeniency;
@@ -48,10 +49,22 @@ class SpellingCataloguesTest {
        {"from": "wooden table", "to": ["car pet", "lamp"]}]
       """;
 
+  private static final String SYNONYMS_WITH_LANGUAGES =
+      """
+      [{"words": ["Stuhl", "sofa", "Tisch für Garten"], "language": "de"},
+       {"words": ["lamp", "box"], "language": "en"}, {"words": ["pet", "tee"], "language": "fr"},
+      """
+          + SYNONYMS.substring(1);
+
+  private static final int KINDS_OF_SCHEMA = 6;
+
   private SplittableRandom random = new SplittableRandom();
 
   /** The first are drawn most often. */
   private List<String> phrases = PHRASES;
+
+  /** What a search's {@code in} may be. */
+  private List<String> chosenFields = List.of();
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 40));
@@ -62,13 +75,18 @@ class SpellingCataloguesTest {
   void answersAsTheOracleDoes(long seed, @TempDir Path directory) {
     random = new SplittableRandom(seed);
     phrases = seed / 24 % 2 == 0 ? PHRASES : PHRASES.reversed();
-    Schema schema = schema((int) (seed % 4));
+    Schema schema = schema((int) (seed % KINDS_OF_SCHEMA));
+    chosenFields =
+        schema.isIndexedByField()
+            ? List.of("title", "description", "title brand", "brand description", "brand")
+            : List.of("title brand");
     int idCount = 6 << (seed % 7);
     try (Catalogue catalogue = new Catalogue(directory, schema, schema, Long.MAX_VALUE)) {
       List<Snapshot> history = new ArrayList<>();
       for (int i = 0; i < 20; i++) {
         if (i == 8) {
-          catalogue.setSynonyms(Json.parse(SYNONYMS));
+          catalogue.setSynonyms(
+              Json.parse(schema.isIndexedByField() ? SYNONYMS_WITH_LANGUAGES : SYNONYMS));
         } else if (random.nextInt(5) == 0) {
           catalogue.mergeOnce();
         } else {
@@ -112,14 +130,19 @@ class SpellingCataloguesTest {
     return q.substring(0, Math.max(1, q.length() - random.nextInt(4)));
   }
 
-  /** The first analysis, the second, and the second and third with two languages. */
+  /**
+   * The first analysis, the second, and the second, third and newest with two languages. In the
+   * last schema both text fields are in the headline.
+   */
   private static Schema schema(int kind) {
     ObjectNode file = (ObjectNode) Json.parse(Schema.listings().toJson());
     if (kind >= 2) {
       file.withObject("/fields/title").put("language", "de");
       file.withObject("/fields/description").put("language", "en");
     }
-    return Schema.parse(file.put("analysis", kind < 2 ? kind + 1 : kind).toString());
+    file.withObject("/fields/description").put("headline", kind == 5);
+    return Schema.parse(
+        file.put("analysis", kind < 2 ? kind + 1 : kind < 4 ? kind : Analysis.VERSION).toString());
   }
 
   private ObjectNode operation(int idCount) {
@@ -130,6 +153,7 @@ class SpellingCataloguesTest {
     if (!deletes) {
       listing.put("title", phrases(3)).put("description", phrases(3));
       listing.put("category", "c" + random.nextInt(3)).put("stock", random.nextInt(5));
+      listing.put("brand", random.nextInt(4) == 0 ? phrases(1) : null);
       listing.put("popularity", random.nextInt(9));
     }
     return line;
@@ -147,6 +171,10 @@ class SpellingCataloguesTest {
     }
     if (random.nextInt(4) == 0) {
       request.put("match", "most");
+    }
+    if (random.nextInt(chosenFields.size() == 1 ? 6 : 2) == 0) {
+      String names = chosenFields.get(random.nextInt(chosenFields.size()));
+      Stream.of(names.split(" ", -1)).forEach(request.putArray("in")::add);
     }
     if (random.nextInt(3) == 0) {
       request.putObject("filter").put("category", "c" + random.nextInt(3));

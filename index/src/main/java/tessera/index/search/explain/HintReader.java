@@ -12,7 +12,6 @@ import org.apache.lucene.util.BytesRef;
 import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.schema.Field;
-import tessera.index.schema.Schema;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.fuzzy.Census;
 import tessera.index.search.fuzzy.MatchTiers;
@@ -54,14 +53,13 @@ public final class HintReader {
 
   public HintReader(
       IndexView view, Query query, QueryTerms sought, DocBatch batch, SearchContext context) {
-    Schema schema = view.schema();
     this.view = view;
     this.query = query;
     this.batch = batch;
     this.sought = sought;
     this.context = context;
-    analysis = schema.analysis();
-    fields = schema.fields().stream().filter(Field::searched).toList();
+    analysis = query.searched().analysis;
+    fields = query.searched().fields;
     typed = Hint.wordsOf(query);
     isUnfinished = query.parsed().unfinished() != null;
     endsWithAWord = !typed.isEmpty() && query.asTyped().substring(typed.getLast().end()).isBlank();

@@ -7,7 +7,6 @@ import org.apache.lucene.util.StringHelper;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.MatchKey;
 import tessera.index.search.plan.UnionScratch;
-import tessera.index.segment.IndexView;
 import tessera.index.segment.WordIterator;
 import tessera.index.text.SoughtWords;
 
@@ -18,9 +17,19 @@ import tessera.index.text.SoughtWords;
 final class DigitlessCompletions extends WordExpansion {
   private final List<BytesRef> starts;
 
-  DigitlessCompletions(IndexView view, List<String> starts, UnionScratch scratch) {
-    super(view, scratch);
+  /** The same, as the searched fields have them. */
+  private final List<BytesRef> indexed;
+
+  DigitlessCompletions(SoughtTerms terms, List<String> starts, UnionScratch scratch) {
+    super(terms.view, scratch);
     this.starts = starts.stream().map(BytesRef::new).toList();
+    indexed =
+        terms.searched.areAll()
+            ? this.starts
+            : starts.stream()
+                .flatMap(start -> terms.searched.indexed(start).stream())
+                .map(BytesRef::new)
+                .toList();
   }
 
   boolean includes(String word) {
@@ -34,14 +43,14 @@ final class DigitlessCompletions extends WordExpansion {
   }
 
   void spell(MatchKey.Builder spelling) {
-    spelling.add(starts.size());
-    starts.forEach(start -> spelling.add(start.bytes, start.offset, start.length));
+    spelling.add(indexed.size());
+    indexed.forEach(start -> spelling.add(start.bytes, start.offset, start.length));
   }
 
   @Override
   WordLists find(int index) {
     List<Postings> lists = new ArrayList<>();
-    for (BytesRef start : starts) {
+    for (BytesRef start : indexed) {
       new WordIterator(view.segments().get(index).segment()).gatherWithoutDigits(start, lists::add);
     }
     return WordLists.of(lists, scratch);

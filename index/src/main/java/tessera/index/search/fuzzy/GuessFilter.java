@@ -46,6 +46,7 @@ final class GuessFilter implements WordGuesses.Sieve {
       new SegmentCache.Key<>();
 
   private final IndexView view;
+  private final Analysis analysis;
   private final List<KnownWords> known = new ArrayList<>(1);
   private final List<LiveSegment> unlearnt = new ArrayList<>(0);
 
@@ -56,17 +57,17 @@ final class GuessFilter implements WordGuesses.Sieve {
   private boolean hasRuledOutMore;
 
   /** One search uses it. It costs nothing until it is asked. */
-  GuessFilter(IndexView view) {
+  GuessFilter(IndexView view, Analysis analysis) {
+    this.analysis = analysis;
     this.view = view;
   }
 
   List<Alternative> guessesAt(ParsedQuery query) {
     getReady();
-    return WordGuesses.of(query, view.schema().analysis(), this, this::guessesAt);
+    return WordGuesses.of(query, analysis, this, this::guessesAt);
   }
 
   private List<Alternative> guessesAt(QueryWord word) {
-    Analysis analysis = view.schema().analysis();
     AtomicReference<@Nullable Sifted> kept =
         view.cache()
             .get(OF_WORDS, () -> new WordMemo<>(1 << 14))
@@ -97,7 +98,7 @@ final class GuessFilter implements WordGuesses.Sieve {
 
   List<HalfTypedGuess> halfTypedGuessesAt(ParsedQuery query) {
     getReady();
-    return WordGuesses.halfTyped(query, view.schema().analysis(), this);
+    return WordGuesses.halfTyped(query, analysis, this);
   }
 
   private void getReady() {

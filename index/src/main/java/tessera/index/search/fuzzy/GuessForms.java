@@ -19,7 +19,7 @@ record GuessForms(SoughtTerms terms, DocBatch batch) {
         if (joined.hasDigit()) {
           place.addStart(joined.start());
         } else {
-          place.add(new DigitlessCompletions(terms.view, List.of(joined.start()), batch.aside()));
+          place.add(new DigitlessCompletions(terms, List.of(joined.start()), batch.aside()));
         }
       }
       case HalfTypedGuess.Split(int _, WordSplit parts) ->
@@ -54,8 +54,8 @@ record GuessForms(SoughtTerms terms, DocBatch batch) {
     WordForms second = new WordForms(terms);
     first.addWord(split.first(), List.of());
     second.addWord(split.second(), unfinished ? List.of(split.second().typed()) : List.of());
-    split.firstStems(terms.view.schema().analysis()).forEach(stem -> first.add(List.of(stem)));
-    split.secondStems(terms.view.schema().analysis()).forEach(stem -> second.add(List.of(stem)));
+    split.firstStems(terms.searched.analysis).forEach(stem -> first.add(List.of(stem)));
+    split.secondStems(terms.searched.analysis).forEach(stem -> second.add(List.of(stem)));
     return List.of(first, second);
   }
 }

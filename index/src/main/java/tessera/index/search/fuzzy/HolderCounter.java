@@ -6,7 +6,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.index.SearchContext;
-import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Matches;
@@ -23,7 +22,7 @@ record HolderCounter(IndexView view, Query query, DocBatch batch, SearchContext 
   /**
    * Their number, or any from {@code enough} up to that, given each segment's holders by its index.
    *
-   * @param inHeadline whether only those count that have it in the headline, if the schema has one
+   * @param inHeadline whether only those count that have it in the headline, if that is searched
    */
   long count(IntFunction<UnionPostings> holders, boolean inHeadline, int enough) {
     boolean isConfined = isConfined(inHeadline);
@@ -57,7 +56,7 @@ record HolderCounter(IndexView view, Query query, DocBatch batch, SearchContext 
   }
 
   private boolean isConfined(boolean inHeadline) {
-    return inHeadline && view.schema().fields().stream().anyMatch(Field::headline);
+    return inHeadline && query.searched().hasHeadline;
   }
 
   private long count(UnionPostings holders, boolean isConfined, LiveSegment live, int enough) {

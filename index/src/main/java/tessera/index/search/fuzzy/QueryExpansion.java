@@ -77,7 +77,7 @@ final class QueryExpansion {
       DocBatch batch,
       SearchContext context) {
     this.view = view;
-    terms = new SoughtTerms(view);
+    terms = new SoughtTerms(view, query.searched());
     keywordLists = new KeywordLists(view);
     this.query = query.parsed();
     this.census = census;
@@ -88,7 +88,8 @@ final class QueryExpansion {
     holders = new HolderCounter(view, query, batch, context);
     synonymForms =
         new SynonymForms(terms, this.query.forms(), typoFinder, census, holders, context);
-    Synonyms rules = matchOptions.synonyms() ? view.synonyms() : Synonyms.NONE;
+    Synonyms rules =
+        matchOptions.synonyms() ? view.synonyms().under(terms.searched.analysis) : Synonyms.NONE;
     synonyms = new QuerySynonyms(this.query, rules, ofCursor, context);
     // They are not listed, since a long query that repeats a phrase may have millions.
     synonyms.forEach(_ -> countAlternative(), _ -> countAlternative());
@@ -104,7 +105,8 @@ final class QueryExpansion {
   /** Whether the exact matches are just the listings that have each word as it is. */
   boolean isLiteral() {
     return query.words().isEmpty()
-        || (!matchOptions.prefix()
+        || (terms.searched.areAll()
+            && !matchOptions.prefix()
             && !matchOptions.admitsNear()
             && query.alternatives().isEmpty()
             && !hasSynonyms

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.SearchedFields;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.MatchKey;
 import tessera.index.search.plan.UnionPostings;
-import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.QueryWord;
 import tessera.index.text.SoughtWords;
@@ -32,7 +32,6 @@ final class QueryTerm {
   boolean isTelling;
 
   private final SoughtTerms terms;
-  private final IndexView view;
   private final TypoFinder typoFinder;
   private final int letters;
   private final boolean unfinished;
@@ -54,7 +53,6 @@ final class QueryTerm {
    */
   QueryTerm(SoughtTerms terms, TypoFinder typoFinder, QueryWord word, List<String> starts) {
     this.terms = terms;
-    view = terms.view;
     this.typoFinder = typoFinder;
     this.word = word;
     exact = new WordForms(terms);
@@ -111,7 +109,7 @@ final class QueryTerm {
     mayHaveTypos = word.mayHaveTypoIfUnknown();
     if (unfinished && (inShortStarts ? mayHaveTypos : word.maxTypos() > 0)) {
       List<String> starts = typoFinder.startsNear(word);
-      nearStarts = starts.isEmpty() ? null : new DigitlessCompletions(view, starts, batch.aside());
+      nearStarts = starts.isEmpty() ? null : new DigitlessCompletions(terms, starts, batch.aside());
     }
   }
 
@@ -137,6 +135,17 @@ final class QueryTerm {
     if (!guessed.isEmpty()) {
       settledGuesses().addTo(holders, index, batch);
     }
+    if (terms.searched.lists != SearchedFields.Lists.HEADLINE) {
+      addTypos(holders, index, batch);
+    } else if (nearStarts != null || mayHaveTypos) {
+      UnionPostings anywhere =
+          new UnionPostings(terms.view.segments().get(index).segment().size(), batch);
+      addTypos(anywhere, index, batch);
+      holders.addHeadlinesOf(anywhere);
+    }
+  }
+
+  private void addTypos(UnionPostings holders, int index, DocBatch batch) {
     if (nearStarts != null) {
       nearStarts.addLater(holders, index);
     }
@@ -196,7 +205,7 @@ final class QueryTerm {
 
   private TypoCandidates slips(DocBatch batch) {
     if (slips == null) {
-      slips = new TypoCandidates(view, typos(), batch.aside());
+      slips = new TypoCandidates(terms, typos(), batch.aside());
     }
     return slips;
   }

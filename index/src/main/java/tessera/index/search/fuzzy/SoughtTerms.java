@@ -7,6 +7,7 @@ import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
+import tessera.index.schema.SearchedFields;
 import tessera.index.search.plan.MatchCache;
 import tessera.index.search.plan.MatchKey;
 import tessera.index.segment.IndexView;
@@ -23,12 +24,14 @@ final class SoughtTerms {
   private static final int MAX_FOUND_TOGETHER = Long.SIZE;
 
   final IndexView view;
+  final SearchedFields searched;
 
   private final Map<String, Sought> words = new HashMap<>();
   private final Map<Term, Sought> starts = new HashMap<>(0);
   private Group newest = new Group();
 
-  SoughtTerms(IndexView view) {
+  SoughtTerms(IndexView view, SearchedFields searched) {
+    this.searched = searched;
     this.view = view;
   }
 
@@ -45,6 +48,25 @@ final class SoughtTerms {
       }
     }
     return false;
+  }
+
+  /** Appends the terms under which the searched fields have a word. */
+  void addWord(String folded, List<Sought> into) {
+    if (searched.areAll()) {
+      into.add(word(folded));
+    } else {
+      searched.indexed(folded).forEach(own -> into.add(word(own)));
+    }
+  }
+
+  /** The same for words that are not looked up here. */
+  List<Term> indexed(List<Term> plain) {
+    return searched.lists != SearchedFields.Lists.OWN
+        ? plain
+        : plain.stream()
+            .flatMap(term -> searched.indexed(TypoCandidates.textOf(term)).stream())
+            .map(own -> Term.word(new BytesRef(own)))
+            .toList();
   }
 
   Sought word(String folded) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import tessera.index.SearchContext;
-import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.Alternative;
 import tessera.index.text.QueryWord;
@@ -29,7 +28,6 @@ final class SynonymForms {
   /** The query's own guesses go through it too. */
   final GuessFilter guesses;
 
-  private final IndexView view;
   private final SoughtTerms terms;
   private final List<String> typed;
   private final TypoFinder typoFinder;
@@ -48,8 +46,7 @@ final class SynonymForms {
       HolderCounter holders,
       SearchContext context) {
     this.terms = terms;
-    view = terms.view;
-    guesses = new GuessFilter(view);
+    guesses = new GuessFilter(terms.view, terms.searched.analysis);
     this.typed = typed;
     this.typoFinder = typoFinder;
     this.census = census;
@@ -135,13 +132,11 @@ final class SynonymForms {
   }
 
   private SynonymPhrase phraseOf(String text) {
-    return phrases.computeIfAbsent(text, _ -> SynonymPhrase.of(text, view.schema().analysis()));
+    return phrases.computeIfAbsent(text, _ -> SynonymPhrase.of(text, terms.searched.analysis));
   }
 
   private WordForms justWord(String word) {
-    WordForms forms = new WordForms(terms);
-    forms.add(List.of(word));
-    return forms;
+    return WordForms.of(terms, word);
   }
 
   private static List<String> with(String beside, List<String> words) {

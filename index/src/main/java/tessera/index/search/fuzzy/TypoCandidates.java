@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.postings.Postings;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;
-import tessera.index.segment.IndexView;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
 import tessera.index.text.SoughtWords;
@@ -26,11 +25,12 @@ final class TypoCandidates extends WordExpansion {
   /** Made for the first highlight. */
   private @Nullable Set<String> words;
 
-  TypoCandidates(IndexView view, List<Term> terms, UnionScratch scratch) {
-    super(view, scratch);
+  TypoCandidates(SoughtTerms sought, List<Term> terms, UnionScratch scratch) {
+    super(sought.view, scratch);
     this.terms = terms;
-    count = terms.size();
-    finder = count > FEW ? TermFinder.of(view, terms) : TermFinder.ofEach(view, terms);
+    List<Term> indexed = sought.indexed(terms);
+    count = indexed.size();
+    finder = terms.size() > FEW ? TermFinder.of(view, indexed) : TermFinder.ofEach(view, indexed);
   }
 
   boolean includes(String word) {
@@ -51,7 +51,7 @@ final class TypoCandidates extends WordExpansion {
 
   /** Adds the listings of the segment at an index that have any of them. */
   void addTo(UnionPostings holders, int index) {
-    if (count > FEW) {
+    if (terms.size() > FEW) {
       addLater(holders, index);
       return;
     }

@@ -21,6 +21,7 @@ import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentCache;
 import tessera.index.terms.Term;
 import tessera.index.terms.TermDictionary;
+import tessera.index.text.FieldWords;
 import tessera.index.text.Language;
 
 /**
@@ -296,9 +297,14 @@ final class Vocabulary {
       return true;
     }
 
-    /** False for the pairs of characters of unspaced scripts, and for the starts. */
+    /**
+     * False for the pairs of characters of unspaced scripts, for the starts, and for a field's own
+     * words.
+     */
     private static boolean isSpelt(BytesRef key) {
-      return !Term.isStart(key) && (key.bytes[Term.KIND_BYTES] > 0 || letterCount(key) > 2);
+      return !Term.isStart(key)
+          && key.bytes[Term.KIND_BYTES] != FieldWords.SIGN
+          && (key.bytes[Term.KIND_BYTES] > 0 || letterCount(key) > 2);
     }
 
     private static int letterCount(BytesRef key) {

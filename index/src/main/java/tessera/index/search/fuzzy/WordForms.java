@@ -8,13 +8,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
-import tessera.index.schema.Field;
-import tessera.index.schema.Schema;
+import tessera.index.schema.SearchedFields;
 import tessera.index.search.fuzzy.SoughtTerms.Sought;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.MatchKey;
@@ -76,7 +74,7 @@ final class WordForms {
   private boolean hasKey;
 
   WordForms(SoughtTerms terms) {
-    this(terms, false);
+    this(terms, terms.searched.lists == SearchedFields.Lists.HEADLINE);
   }
 
   private WordForms(SoughtTerms terms, boolean needsHeadline) {
@@ -85,10 +83,17 @@ final class WordForms {
     this.needsHeadline = needsHeadline;
   }
 
+  /** Just one word. */
+  static WordForms of(SoughtTerms terms, String word) {
+    WordForms forms = new WordForms(terms);
+    forms.add(List.of(word));
+    return forms;
+  }
+
   void add(List<String> phrase) {
     if (!phrases.containsKey(phrase)) {
       List<Sought> words = new ArrayList<>(phrase.size());
-      phrase.forEach(word -> words.add(terms.word(word)));
+      phrase.forEach(word -> terms.addWord(word, words));
       phrases.put(phrase, words);
     }
   }
@@ -120,18 +125,9 @@ final class WordForms {
     }
   }
 
-  /** Where to add forms that may have to be in the headline, if the schema has one. */
+  /** Where to add forms that may have to be in the headline, if that is searched. */
   WordForms confined(boolean toHeadline) {
-    return toHeadline && hasHeadline(view.schema()) ? inHeadline() : this;
-  }
-
-  private static boolean hasHeadline(Schema schema) {
-    for (Field field : schema.fields()) {
-      if (field.headline()) {
-        return true;
-      }
-    }
-    return false;
+    return toHeadline && terms.searched.hasHeadline ? inHeadline() : this;
   }
 
   /** Takes the words of a synonym. */
@@ -165,9 +161,11 @@ final class WordForms {
   }
 
   void addStart(String start) {
-    starts.add(terms.start(start));
     startTexts.add(start);
-    completions.add(null);
+    for (String own : terms.searched.indexed(start)) {
+      starts.add(terms.start(own));
+      completions.add(null);
+    }
   }
 
   void name(List<Listing> listings) {
@@ -201,7 +199,7 @@ final class WordForms {
       here.retainAll(ofText);
       boolean isAllHere = here.size() == phrase.size() && !needsHeadline;
       if ((inParts || ofSynonyms.contains(phrase) || Set.copyOf(phrase).size() == 1)
-          && (isAllHere || has(listing, phrase))) {
+          && (isAllHere || has(listing, phrase, batch))) {
         found.addAll(here);
       }
     }
@@ -227,8 +225,7 @@ final class WordForms {
   }
 
   private boolean isCompletion(String word) {
-    return hasStartOf(Term.word(new BytesRef(word)))
-        || guessedStarts.stream().anyMatch(words -> words.includes(word));
+    return hasStartOf(word) || guessedStarts.stream().anyMatch(words -> words.includes(word));
   }
 
   boolean isEmpty() {
@@ -241,8 +238,12 @@ final class WordForms {
   }
 
   boolean hasStartOf(Term word) {
-    for (Sought start : starts) {
-      if (start.term().covers(word)) {
+    return !startTexts.isEmpty() && hasStartOf(TypoCandidates.textOf(word));
+  }
+
+  private boolean hasStartOf(String word) {
+    for (String start : startTexts) {
+      if (word.startsWith(start)) {
         return true;
       }
     }
@@ -253,9 +254,7 @@ final class WordForms {
   List<Form> forms() {
     if (forms == null) {
       List<Form> all = new ArrayList<>(phrases.size() + conjunctions.size());
-      for (List<Sought> words : phrases.values()) {
-        all.add(new Form(words, List.of(), needsHeadline));
-      }
+      phrases.forEach((phrase, words) -> addForms(phrase, words, all));
       for (Conjunction conjunction : conjunctions) {
         all.add(new Form(List.of(), conjunction.all, needsHeadline));
       }
@@ -265,6 +264,19 @@ final class WordForms {
       forms = all;
     }
     return forms;
+  }
+
+  /** A word has a term for each field that has lists of its own, and a phrase may span fields. */
+  private void addForms(List<String> phrase, List<Sought> words, List<Form> all) {
+    if (words.size() == phrase.size()) {
+      all.add(new Form(words, List.of(), needsHeadline));
+    } else if (phrase.size() == 1) {
+      words.forEach(word -> all.add(new Form(List.of(word), List.of(), needsHeadline)));
+    } else {
+      all.add(
+          new Form(
+              List.of(), phrase.stream().map(word -> of(terms, word)).toList(), needsHeadline));
+    }
   }
 
   boolean hasUnlisted() {
@@ -291,7 +303,8 @@ final class WordForms {
   /** Forms with the same have the same holders. Null if it is too long, or names a listing. */
   @Nullable MatchKey key() {
     if (!hasKey) {
-      MatchKey.Builder spelling = MatchKey.of(MatchKey.Kind.FORMS).add(forms().size());
+      MatchKey.Builder spelling =
+          MatchKey.of(MatchKey.Kind.FORMS).add(2 * forms().size() + (needsHeadline ? 1 : 0));
       forms().forEach(form -> spelling.add(form.key));
       spellStarts(spelling);
       if (inHeadline != null) {
@@ -377,9 +390,12 @@ final class WordForms {
     return (inItsHeadline ? holders.keepHeadline(doc, 1) : holders.keep(doc, 1)) == 1;
   }
 
-  private boolean has(Listing listing, List<String> phrase) {
-    List<Postings> lists =
-        Form.listsOf(phrases.getOrDefault(phrase, List.of()), listing.segment, needsHeadline);
+  private boolean has(Listing listing, List<String> phrase, DocBatch batch) {
+    List<Sought> words = phrases.getOrDefault(phrase, List.of());
+    if (words.size() > phrase.size()) {
+      return phrase.stream().allMatch(word -> of(terms, word).isIn(listing, needsHeadline, batch));
+    }
+    List<Postings> lists = Form.listsOf(words, listing.segment, needsHeadline);
     int[] doc = {listing.doc};
     return !lists.isEmpty()
         && lists.stream()

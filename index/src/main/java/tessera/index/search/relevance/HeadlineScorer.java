@@ -1,23 +1,39 @@
 package tessera.index.search.relevance;
 
+import java.util.BitSet;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.io.PrefetchBatch;
+import tessera.index.schema.SearchedFields;
 import tessera.index.search.collect.Window;
 import tessera.index.segment.Headlines;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
 import tessera.index.segment.StoredHeadline;
+import tessera.index.text.HeadlineTokens;
 
 /**
  * Puts one window's headlines to a matcher. It reads a stored listing only if its segment is older
  * than the column of {@link Headlines}, and has not derived it.
+ *
+ * @param fields the ordinals of those that count, unless all do
  */
-record HeadlineScorer(IndexView view, HeadlineMatcher matcher, SearchContext context)
+record HeadlineScorer(
+    IndexView view, @Nullable BitSet fields, HeadlineMatcher matcher, SearchContext context)
     implements ScorePart {
   /** Few enough that their lines stay in the processor's first cache. */
   private static final int GROUP = 64;
+
+  static @Nullable BitSet ordinalsOf(SearchedFields searched) {
+    if (searched.lists != SearchedFields.Lists.OWN) {
+      return null;
+    }
+    BitSet ordinals = new BitSet();
+    searched.fields.forEach(field -> ordinals.set(field.ordinal()));
+    return ordinals;
+  }
 
   @Override
   public void score(Window window, Scores scores) {
@@ -53,9 +69,16 @@ record HeadlineScorer(IndexView view, HeadlineMatcher matcher, SearchContext con
       for (int i = from; i < to; i++) {
         int row = places.intAt(i);
         window.segment(row).headlines().get(window.doc(row), tokens);
-        matcher.score(tokens, scores, places.intAt(i));
+        matcher.score(chosenOf(tokens), scores, places.intAt(i));
       }
     }
+  }
+
+  private BytesRefBuilder chosenOf(BytesRefBuilder tokens) {
+    if (fields != null) {
+      HeadlineTokens.keepFields(tokens, fields);
+    }
+    return tokens;
   }
 
   private void scoreStored(IntsRefBuilder places, Window window, Scores scores) {
@@ -67,7 +90,7 @@ record HeadlineScorer(IndexView view, HeadlineMatcher matcher, SearchContext con
     }
     for (int i = 0; listings.next(); i++) {
       context.check();
-      matcher.score(headline.of(listings.written()), scores, places.intAt(i));
+      matcher.score(chosenOf(headline.of(listings.written())), scores, places.intAt(i));
     }
   }
 }

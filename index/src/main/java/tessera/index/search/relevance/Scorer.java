@@ -33,9 +33,10 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
       parts.add(new Nearness(sought, query.parsed().hasMeasure()));
     }
     HeadlineMatcher matcher =
-        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), view.schema().analysis());
+        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), query.searched().analysis);
     if (matcher.hasWords()) {
-      parts.add(new HeadlineScorer(view, matcher, context));
+      parts.add(
+          new HeadlineScorer(view, HeadlineScorer.ordinalsOf(query.searched()), matcher, context));
     }
     relevance.boosts.forEach(boost -> parts.add(new FilterBoost(boost, view, batch, context)));
     relevance.ramps.forEach(ramp -> parts.add(new RampBoost(ramp)));

@@ -14,6 +14,7 @@ public final class ExportRequest {
   private static final List<String> MEMBERS =
       List.of(
           "q",
+          "in",
           "prefix",
           "typos",
           "match",

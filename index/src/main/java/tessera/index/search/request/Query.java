@@ -1,5 +1,6 @@
 package tessera.index.search.request;
 
+import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import tessera.index.Json;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
+import tessera.index.schema.SearchedFields;
 import tessera.index.segment.IndexView;
 import tessera.index.terms.Term;
 import tessera.index.text.Analysis;
@@ -27,6 +29,7 @@ public final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
 
   private final Schema schema;
+  private final SearchedFields searched;
   private final String typed;
   private final QueryOperators operators;
   private final String text;
@@ -53,15 +56,15 @@ public final class Query {
     this.schema = schema;
     String given = body.read("q", Query::readText).orElse("");
     typed = Analysis.wellFormed(given);
+    searched = body.read("in", names -> readFields(names, schema)).orElse(schema.searched());
     matchOptions = MatchOptions.read(body);
     operators =
         matchOptions.shopper() && !isId && QueryOperators.mayBeIn(typed)
-            ? QueryOperators.read(
-                typed, schema.fields().stream().filter(Field::searched).toList(), schema)
+            ? QueryOperators.read(typed, searched, schema)
             : QueryOperators.none(matchOptions.shopper() ? typed : given);
     text = operators.words();
 
-    parsed = schema.analysis().parse(text, matchOptions.prefix()).withWordForId();
+    parsed = searched.analysis.parse(text, matchOptions.prefix()).withWordForId();
     words = new ArrayList<>(parsed.words().size());
     terms = new ArrayList<>(parsed.words().size());
     for (String word : new LinkedHashSet<>(parsed.forms())) {
@@ -98,6 +101,7 @@ public final class Query {
   private Query(Query other, Filter filter, Similar.@Nullable Found found, Optional<Also> also) {
     schema = other.schema;
     operators = other.operators;
+    searched = other.searched;
     typed = other.typed;
     text = other.text;
     matchOptions = other.matchOptions;
@@ -130,6 +134,22 @@ public final class Query {
     return text;
   }
 
+  private static SearchedFields readFields(JsonNode names, Schema schema) {
+    List<Field> named = RequestBody.searchedFields(names, schema);
+    RequestBody.require(!named.isEmpty(), "must name a field; leave it out to search them all");
+    return schema
+        .searched(named)
+        .orElseThrow(
+            () ->
+                INVALID_REQUEST.because(
+                    "must name all the headline fields and no other, unless the schema has \"index_by_field\": true, which a re-index can add"));
+  }
+
+  /** Where its words are sought. */
+  public SearchedFields searched() {
+    return searched;
+  }
+
   QueryOperators operators() {
     return operators;
   }
@@ -156,7 +176,10 @@ public final class Query {
             .put("q", other)
             .put("synonyms", matchOptions.synonyms())
             .put("preset", matchOptions.shopper() ? "shopper" : null);
-    RequestBody body = new RequestBody(members, List.of("q", "synonyms", "preset"));
+    if (!searched.areAll()) {
+      searched.fields.stream().map(Field::name).forEach(members.putArray("in")::add);
+    }
+    RequestBody body = new RequestBody(members, List.of("q", "in", "synonyms", "preset"));
     return other.length() > MAX_TEXT_CHARS
         ? Optional.empty()
         : Optional.of(new Query(body, schema, Slice.WHOLE));
@@ -339,6 +362,9 @@ public final class Query {
     fingerprint.addConditions(exclude());
     if (isScoped()) {
       fingerprint.addConditions(filter.scope());
+    }
+    if (!searched.areAll()) {
+      searched.fields.forEach(field -> fingerprint.add(field.ordinal()));
     }
     givenAlso.ifPresent(further -> further.addTo(fingerprint));
     similar.ifPresent(vector -> vector.addTo(fingerprint));

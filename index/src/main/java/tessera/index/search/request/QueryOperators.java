@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.schema.SearchedFields;
 import tessera.index.text.Language;
 
 /**
@@ -57,7 +58,8 @@ record QueryOperators(
     return new QueryOperators(text, List.of(), List.of());
   }
 
-  static QueryOperators read(String text, List<Field> fields, Schema schema) {
+  static QueryOperators read(String text, SearchedFields searched, Schema schema) {
+    List<Field> fields = searched.fields;
     TextConditions conditions = new TextConditions(schema);
     List<FilterReader.Entry> phrases = new ArrayList<>();
     List<FilterReader.Entry> negated = new ArrayList<>();
@@ -72,7 +74,7 @@ record QueryOperators(
               ? wordBefore(
                   text.substring(Math.max(from, lastMinusEnd), found.start()), lastMinusEnd >= from)
               : "";
-      if (JOINERS.contains(before) || schema.analysis().isAllOf(own -> joins(before, own))) {
+      if (JOINERS.contains(before) || searched.analysis.isAllOf(own -> joins(before, own))) {
         continue;
       }
       boolean isWanted = phrase != null && found.group("not") == null;

@@ -149,4 +149,14 @@ final class RequestBody {
       throw INVALID_REQUEST.because(otherwise);
     }
   }
+
+  static List<Field> searchedFields(JsonNode names, Schema schema) {
+    List<Field> fields = names(names).stream().distinct().map(name -> field(name, schema)).toList();
+    for (Field field : fields) {
+      if (!field.searched()) {
+        throw badField(field.name(), "is not searched");
+      }
+    }
+    return fields;
+  }
 }

@@ -21,6 +21,7 @@ public final class SearchRequest {
   private static final List<String> MEMBERS =
       List.of(
           "q",
+          "in",
           "preset",
           "prefix",
           "typos",
@@ -147,7 +148,7 @@ public final class SearchRequest {
     variesByRelease =
         query.variesByRelease(schema) || (relevance.isPresent() && !query.words().isEmpty());
     fields = body.fields(schema).orElseGet(() -> Projection.allButVectors(schema));
-    highlight = body.read("highlight", names -> searchedFields(names, schema));
+    highlight = body.read("highlight", names -> RequestBody.searchedFields(names, schema));
     explain = Explain.read(body, query.operators(), schema);
     suggest = body.read("suggest", value -> RequestBody.integer(value, 0, MAX_SUGGESTIONS));
     int usualLimit = body.read("facet_limit", value -> Facet.limit(value)).orElse(10);
@@ -338,20 +339,6 @@ public final class SearchRequest {
       throw RequestBody.badField(field.name(), "has no values that listings share");
     }
     return field;
-  }
-
-  private static List<Field> searchedFields(JsonNode names, Schema schema) {
-    List<Field> fields =
-        RequestBody.names(names).stream()
-            .distinct()
-            .map(name -> RequestBody.field(name, schema))
-            .toList();
-    for (Field field : fields) {
-      if (!field.searched()) {
-        throw RequestBody.badField(field.name(), "is not searched");
-      }
-    }
-    return fields;
   }
 
   private static long countUpTo(JsonNode value) {

@@ -137,7 +137,7 @@ public final class IndexSearch implements Fetcher<Hit> {
   @Override
   public void highlight(List<Hit> hits, Predicate<Highlight> taker) {
     context.profile().enter(Stage.HIGHLIGHT);
-    new Highlighter(view.schema().analysis(), matches.queryTerms(), request.limit, context)
+    new Highlighter(request.query.searched(), matches.queryTerms(), request.limit, context)
         .highlight(hits, request.highlight.orElseThrow(), taker);
     context.profile().enter(Stage.WRITE);
   }

@@ -42,7 +42,9 @@ class GuessFilterTest {
   private List<List<String>> guessesAt(String query) {
     List<List<Alternative>> answers = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
-      answers.add(new GuessFilter(view).guessesAt(Titles.SCHEMA.analysis().parse(query, false)));
+      answers.add(
+          new GuessFilter(view, Titles.SCHEMA.analysis())
+              .guessesAt(Titles.SCHEMA.analysis().parse(query, false)));
     }
     assertThat(answers).containsOnly(answers.getFirst());
     return answers.getFirst().stream().map(Alternative::words).toList();

@@ -15,7 +15,9 @@ class SoughtTermsTest {
   private static final int WORDS = 150;
 
   private final SoughtTerms terms =
-      new SoughtTerms(new IndexView(Titles.SCHEMA, List.of(everyNth(2), everyNth(3))));
+      new SoughtTerms(
+          new IndexView(Titles.SCHEMA, List.of(everyNth(2), everyNth(3))),
+          Titles.SCHEMA.searched());
 
   @Test
   void findsEachWordInEachSegmentWheneverItIsNamed() {

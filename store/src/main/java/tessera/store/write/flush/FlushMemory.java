@@ -70,8 +70,8 @@ final class FlushMemory {
       Document document = slot.pending.document();
       if (listing != null && document == null) {
         work.analyse(listing, schema);
-        if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
-          unseen += listing.stored().length;
+        if (mayStayUnseen(unseen + Document.weight(listing, schema), buildBytes)) {
+          unseen += Document.weight(listing, schema);
         } else {
           document = Document.of(listing, schema);
           slot.pending = slot.pending.rewritten(listing, document);
@@ -81,8 +81,8 @@ final class FlushMemory {
       if (listing != null && next != null) {
         Listing again = listing.under(next);
         work.analyse(again, next);
-        if (mayStayUnseen(unseen + listing.stored().length, buildBytes)) {
-          unseen += listing.stored().length;
+        if (mayStayUnseen(unseen + Document.weight(again, next), buildBytes)) {
+          unseen += Document.weight(again, next);
         } else {
           buildBytes += Document.of(again, next).buildBytes();
         }
