@@ -102,6 +102,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [A follower cluster and its promotions: the design and its models](followers.md)
 - [Building the follower: copies as ordinary rounds](building-the-follower.md)
 - [The link between a follower and its source](the-followers-link.md)
+- [Promoting a follower by force, and deposing the old region](forced-promotion.md)
 - [Listings that 0.4.0 put in the wrong partition are reported, and not moved](misplaced-listings.md)
 
 ## Text, matching and ranking

@@ -1,7 +1,7 @@
 # A follower cluster and its promotions
 
-*Following, other layouts and the planned promotion are built. The forced promotion, `DEPOSE`, and relaying of reads are only designed and modelled.
-Building changed the design in places: [the copies](building-the-follower.md) and [the link](the-followers-link.md) say why. "As built" below says how the rules' words map to the code.*
+*All of it is built.
+Building changed the design in places: [the copies](building-the-follower.md), [the link](the-followers-link.md) and [the forced promotion](forced-promotion.md) say why. "As built" below says how the rules' words map to the code.*
 
 **The problem.** The number of partitions changes only by a restore, and the copy can never catch up. A lost region needs a restore too. One mechanism serves both: a second cluster that follows the first one's physical log, and can be promoted.
 
@@ -53,7 +53,7 @@ They need a log format that 0.5.0 lacks, so `init --follow` gets a retryable ref
 | --- | --- | --- |
 | `COPY` | Each group of the follower: by itself, within a `PREPARE`, or within its primary's `ROUND` | Its position in each stream, and either some of the source's records or an image of each stream (`ADOPT`) |
 | `TURN`, or with partitions an empty round | The cluster whose role changes | Its `Lineage`: role, history id, timeline, offset, the record that last opened or fenced it, and the heir. `FENCE`, `RESUME`, `RELEASE` and `TAKE` are such turns. |
-| `DEPOSE`, not built | The old region's ordering group | The winner's rank and addresses, and the last seq that it inherited |
+| `DEPOSE`, another turn | The old region's ordering group | The winner's rank and addresses, and the last seq that it inherited |
 
 ## As built
 
@@ -83,7 +83,7 @@ Neither cluster ever reads the other's coordinators.
 
 ## Messages
 
-`FollowMessage` lists them, and [the link's entry](the-followers-link.md) explains them. All may be lost, late or repeated, except as rule 26 says. `Deposed`, which the new owner's primary would send to every known node of the old with its rank, is not built.
+`FollowMessage` lists them, and [the link's entry](the-followers-link.md) explains them. All may be lost, late or repeated, except as rule 26 says. `Deposed`, which the new owner's primary would send to every known node of the old with its rank, is called `Depose`, and its answer `Deposed`.
 
 ## Following
 
@@ -276,7 +276,7 @@ All were weighed on paper.
 
 ## What is left to build
 
-- **The forced promotion** (rules 19 to 21 and 30). A follower is whole at its last round, so its `TAKE` needs no poll: it is a turn with a new history id, an ancestor and a jump. Deposing the old region is the larger part. Until then `recover --new-cluster` is accepted on a follower that has lost its source. It gives the same state and tokens, but deposes nobody.
+- **The forced promotion** (rules 19 to 21 and 30; [since built](forced-promotion.md)). A follower is whole at its last round, so its `TAKE` needs no poll: it is a turn with a new history id, an ancestor and a jump. Deposing the old region is the larger part. Until then `recover --new-cluster` is accepted on a follower that has lost its source. It gives the same state and tokens, but deposes nobody.
 - **Relaying of reads** by an old cluster of another layout, and the feed's positions across layouts.
 - **One crossing for a split,** and hashing a merged segment's ids off the loop. Today each node of a split does that as it applies the merge.
 - **An image reuses nothing in memory.** It opens every segment anew on the loop, even one that the follower had.

@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ import tessera.bench.cluster.Address;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.ClusterLimits;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.LocalProcess;
 import tessera.bench.cluster.Security;
 import tessera.bench.soak.Audit;
 import tessera.bench.traffic.Driver;
@@ -38,6 +41,7 @@ import tools.jackson.databind.node.ObjectNode;
 class FollowerIT {
   private static final ClusterLimits LIMITS = Testbed.limits(2, 10, 0);
   private static final int LISTINGS = 3_000;
+  private static final int LINES = 50;
 
   @TempDir(cleanup = ON_SUCCESS)
   Path directory;
@@ -118,24 +122,94 @@ class FollowerIT {
   }
 
   @Test
-  void aClusterGrowsToTwoPartitionsUnderWrites() throws Exception {
+  void aFollowerGoesOnWhenItsSourceIsKilledUnderWrites() throws Exception {
     try (var source = LocalCluster.create(directory.resolve("a"), 1, LIMITS);
-        var follower = source.newFollower(directory.resolve("b"), 1, "--partitions=2");
-        var driver = new Driver(addressesOf(source, follower), Duration.ofSeconds(60))) {
+        var heir = source.newFollower(directory.resolve("b"), 1, "--partitions=2");
+        var driver = new Driver(addressesOf(source, heir), Duration.ofSeconds(60));
+        var writer = Executors.newSingleThreadExecutor()) {
       List<String> near = driver.nodes().stream().filter(name -> name.startsWith("node")).toList();
       List<String> far = driver.nodes().stream().filter(name -> name.startsWith("far")).toList();
-      driver.history().add(new History.Fault(driver.nowNanos(), Long.MAX_VALUE));
-      rewrite(driver, near);
-
-      switchUnderWrites(driver, follower, near);
-
-      for (String node : far) {
+      List<Answer> saved = new CopyOnWriteArrayList<>();
+      var isLost = new AtomicBoolean();
+      Future<?> writing =
+          writer.submit(
+              () -> {
+                for (int batch = 0; !isLost.get(); batch++) {
+                  Stream.of(driver.write(near.getFirst(), newListings(batch)))
+                      .filter(Answer::isOk)
+                      .forEach(saved::add);
+                }
+              });
+      try {
         Await.until(
-            node + " to serve", PATIENCE, () -> driver.search(node, Testbed.fresh()).isOk());
+            "writes to cross",
+            PATIENCE,
+            () -> saved.size() > 20 && driver.search(far.getFirst(), after(saved.get(20))).isOk());
+        for (LocalProcess node : source.nodes()) {
+          node.kill();
+        }
+      } finally {
+        isLost.set(true);
       }
-      driver.export(far.getLast(), Testbed.fresh(), Driver.Pace.FLAT_OUT);
-      assertPromisesKept(driver);
+      writing.get();
+
+      String said =
+          Release.THIS.run(
+              "promote",
+              "--to",
+              heir.addresses().getLast().http(),
+              "--accept-data-loss",
+              "--timeout=90s");
+
+      long shared = Long.parseLong(said.replaceAll("(?s).*after seq ([0-9]+) are lost.*", "$1"));
+      assertThat(shared).isGreaterThanOrEqualTo(saved.get(20).seq());
+      Answer next = driver.commit(newListings(-1), far);
+      ObjectNode count = after(next).put("count_up_to", 1_000_000);
+      Eventually.holds(
+          () ->
+              assertThat(
+                      driver
+                          .search(far.getLast(), count, true)
+                          .json()
+                          .path("total")
+                          .path("value")
+                          .asLong())
+                  .isEqualTo((shared + 1) * LINES));
+      for (Answer each : saved) {
+        Eventually.holds(
+            () ->
+                assertThat(driver.search(far.getLast(), after(each)).code())
+                    .isEqualTo(each.seq() <= shared ? "" : "write_lost"));
+      }
+
+      for (LocalProcess node : source.nodes()) {
+        node.start();
+      }
+      for (String node : near) {
+        Await.until(
+            node + " to be deposed",
+            PATIENCE,
+            () ->
+                driver
+                    .status(node)
+                    .filter(
+                        status -> status.at("/following/deposed_after_seq").asLong(-1) == shared)
+                    .isPresent());
+        assertThat(driver.write(node, newListings(-2)).code()).isEqualTo("unavailable");
+      }
     }
+  }
+
+  private static ObjectNode after(Answer written) {
+    return Json.object().put("token", written.token());
+  }
+
+  private static SentBatch newListings(int batch) {
+    String lines =
+        IntStream.range(0, LINES)
+            .mapToObj(line -> "{\"put\":{\"id\":\"b%d-%d\"}}".formatted(batch, line))
+            .collect(joining("\n"));
+    return SentBatch.of("new-" + batch, lines.getBytes(UTF_8));
   }
 
   /** The clients of the old owner go on as they were. */
@@ -170,11 +244,22 @@ class FollowerIT {
                   """
                   tessera secrets create others
                   ! tessera cluster up --dir north --secrets others --follow 127.0.0.1:7600 2>&1
-                  ! tessera promote --to 127.0.0.1:7500 --secrets secrets --accept-data-loss 2>&1
+                  ! tessera promote --to 127.0.0.1:7500 --secrets secrets --source-is-gone 2>&1
                   """,
                   directory,
                   Map.of()))
           .containsSubsequence("cannot follow 127.0.0.1:7600", "nothing was changed");
+      assertThat(
+              Manual.run(
+                  Manual.block("followers.md", "When the source is lost", "sh"),
+                  directory,
+                  Map.of()))
+          .containsSubsequence(
+              "promoted by force",
+              "after seq 1 are lost",
+              "has not answered",
+              "Copper kettle",
+              "takes no more writes");
     } finally {
       Manual.run(
           "tessera cluster down --dir east; tessera cluster down --dir west || true",

@@ -52,6 +52,7 @@ final class FollowOption {
     JsonNode answer = node.ask(NodeClient::asSource);
     return new Source(
         Long.parseLong(answer.path("id").asString()),
+        Long.parseLong(answer.path("cluster_id").asString()),
         answer.path("partitions").asInt(),
         answer.path("peers").valueStream().map(JsonNode::asString).toList());
   }

@@ -1,6 +1,7 @@
 package tessera.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -10,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "promote",
@@ -24,33 +26,66 @@ final class PromoteCommand implements Callable<Integer> {
       description = "How long to go on trying. Default: 30s.")
   Duration timeout = Duration.ofSeconds(30);
 
-  @Option(names = "--accept-data-loss", hidden = true)
+  @Option(
+      names = "--accept-data-loss",
+      description =
+          "If the source does not hand over within 5 s, go on without it, under a new cluster id.")
   boolean acceptsDataLoss;
+
+  @Option(
+      names = "--source-is-gone",
+      description =
+          "With --accept-data-loss: the source will never run again, so stop trying to depose it.")
+  boolean sourceIsGone;
 
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
-    if (acceptsDataLoss) {
-      throw new CommandFailure(
-          "a follower cannot be promoted without its source; nothing was changed");
+    if (sourceIsGone && !acceptsDataLoss) {
+      throw new CommandFailure("--source-is-gone needs --accept-data-loss; nothing was changed");
     }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try (NodeClient client = target.connect()) {
-      target.require(client, node -> promoteBy(deadlineNanos, node));
+      report(
+          target.require(client, node -> promoteBy(deadlineNanos, node)).json(),
+          spec.commandLine().getOut());
     }
-    spec.commandLine().getOut().println("The cluster of " + target.address + " takes the writes.");
     return 0;
+  }
+
+  private void report(JsonNode answer, PrintWriter out) {
+    out.println("The cluster of " + target.address + " takes the writes.");
+    JsonNode forced = answer.path("forced");
+    if (!forced.isObject()) {
+      return;
+    }
+    out.printf(
+        "It was promoted by force, and is now cluster %s.%nAny writes after seq %s are lost.%n",
+        answer.path("cluster_id").asString(), forced.path("last_shared_seq"));
+    if (forced.path("behind_ms").isNumber()) {
+      out.printf(
+          "It has all that was acknowledged up to %s ms before it took over.%n",
+          forced.path("behind_ms"));
+    }
+    out.println(
+        forced.path("source_deposed").asBoolean()
+            ? "The old source takes no more writes."
+            : "The old source has not answered, and is deposed as soon as it does.");
+  }
+
+  private Reply ask(NodeClient node) throws IOException {
+    return acceptsDataLoss ? node.promoteAcceptingDataLoss(sourceIsGone) : node.promote();
   }
 
   /** A node answers {@code unavailable} only after it has tried for some seconds. */
   private Reply promoteBy(long deadlineNanos, NodeClient node) throws IOException {
-    Reply reply = node.promote();
+    Reply reply = ask(node);
     while (!reply.isOk()
         && "unavailable".equals(reply.code())
         && System.nanoTime() - deadlineNanos < 0) {
       spec.commandLine().getErr().println("Not yet: " + reply.detail());
-      reply = node.promote();
+      reply = ask(node);
     }
     return reply;
   }

@@ -105,7 +105,11 @@ final class StatusReport {
   }
 
   private static void printFollowing(JsonNode following, PrintWriter out) {
-    if (following.isObject()) {
+    if (following.has("deposed_after_seq")) {
+      out.printf(
+          "  has been deposed by its follower, which lacks its writes after seq %s%n",
+          following.path("deposed_after_seq"));
+    } else if (following.isObject()) {
       JsonNode source = following.path("source_primary");
       JsonNode lag = following.path("lag_ms");
       out.printf(

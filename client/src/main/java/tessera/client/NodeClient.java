@@ -117,6 +117,17 @@ public final class NodeClient implements AutoCloseable {
     return call(Request.json("POST", "/v1/cluster/promote", "{}"));
   }
 
+  /**
+   * The same, but without the source if that does not hand over. The writes that have not crossed
+   * are then lost.
+   *
+   * @param sourceIsGone whether the source will never run again, and so need not be deposed
+   */
+  public Reply promoteAcceptingDataLoss(boolean sourceIsGone) throws IOException {
+    String body = "{\"accept_data_loss\": true, \"source_is_gone\": " + sourceIsGone + "}";
+    return call(Request.json("POST", "/v1/cluster/promote", body));
+  }
+
   /** What a new follower of the cluster must know. */
   public Reply asSource() throws IOException {
     return call(Request.json("POST", "/v1/cluster/source", "{}"));

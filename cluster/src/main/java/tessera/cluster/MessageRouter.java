@@ -134,6 +134,7 @@ final class MessageRouter {
           self.send(from, new DirectoryMessage.Members(self.directory().allMembers()));
       case Outdated _, DirectoryMessage.LeaderReply _, DirectoryMessage.Members _ -> {}
       case FollowMessage.Promote command -> parts.link.onPromote(command);
+      case FollowMessage.Depose news -> parts.link.onDepose(news);
       case LinkMessage _, FollowMessage _ -> {}
       case Follow _,
           Leave _,
@@ -168,6 +169,12 @@ final class MessageRouter {
     }
     Member from = envelope.from().foreign(envelope.clusterId());
     self.reachability().onMessage(from, across);
+    boolean spansHistories =
+        across.message() instanceof FollowMessage.Depose
+            || across.message() instanceof FollowMessage.Deposed;
+    if (across.historyId() != store.historyId() && !spansHistories) {
+      return;
+    }
     switch (across.message()) {
       // A request crosses once, so that it cannot circle.
       case WriteMessage.Relay _ -> {}

@@ -13,6 +13,8 @@ import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Partitions;
+import tessera.cluster.api.Promoted;
+import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.ServerHealth;
 import tessera.cluster.api.Service;
@@ -115,8 +117,8 @@ record NodeService(
   }
 
   @Override
-  public CompletableFuture<Long> promote() {
-    return onLoop(link::promote);
+  public CompletableFuture<Promoted> promote(PromotionTerms terms) {
+    return onLoop(result -> link.promote(terms, result));
   }
 
   @Override

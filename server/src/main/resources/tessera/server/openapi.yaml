@@ -599,9 +599,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, partitions, peers]
+                required: [id, cluster_id, partitions, peers]
                 properties:
                   id: {type: string, description: "What its nodes know it by, which after a promotion is not its `cluster_id`."}
+                  cluster_id: {type: string}
                   partitions: {type: integer}
                   peers: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
@@ -611,7 +612,15 @@ paths:
       operationId: promote
       tags: [operations]
       summary: Have this follower cluster take the writes over from its source
-      description: It loses nothing. After `unavailable`, which says what it waits for, repeat it.
+      description: Without `accept_data_loss` it loses nothing. After `unavailable`, which says what it waits for, repeat it.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                accept_data_loss: {type: boolean, description: "If the source does not hand over within 5 s, go on without it, under a new `cluster_id`."}
+                source_is_gone: {type: boolean, description: "With `accept_data_loss`: the source will never run again, and so need not be deposed."}
       responses:
         "200":
           description: This cluster takes the writes.
@@ -619,9 +628,18 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [promotions]
+                required: [promotions, cluster_id]
                 properties:
                   promotions: {type: integer, format: int64, description: How many its history has had.}
+                  cluster_id: {type: string}
+                  forced:
+                    type: object
+                    description: Only if the last of them went without the source.
+                    required: [last_shared_seq, behind_ms, source_deposed]
+                    properties:
+                      last_shared_seq: {type: integer, format: int64, description: The source's writes after it are lost.}
+                      behind_ms: {type: [integer, "null"], format: int64, description: "It has all that was acknowledged up to so long before it took over, if this request saw that."}
+                      source_deposed: {type: boolean, description: Whether the source is known to take no more writes.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/cluster/recover:
@@ -1630,6 +1648,7 @@ components:
       properties:
         copying: {type: boolean, description: Whether it has yet to finish its first copy.}
         source_primary: {type: [string, "null"], description: "The HTTP address of the source's primary, or null if that does not answer."}
+        deposed_after_seq: {type: integer, format: int64, description: "Only if a follower has taken this cluster's place by force: the last seq that the two share."}
         lag_ms: {$ref: "#/components/schemas/Lag"}
     Cluster:
       type: object

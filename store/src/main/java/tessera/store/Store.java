@@ -21,6 +21,8 @@ import tessera.store.env.Loop;
 import tessera.store.file.DataDirectory;
 import tessera.store.file.Jobs;
 import tessera.store.id.Lineage;
+import tessera.store.id.Succession;
+import tessera.store.id.Token;
 import tessera.store.identity.CommitLimit;
 import tessera.store.identity.CommitMarker;
 import tessera.store.identity.IdentityFile;
@@ -157,6 +159,13 @@ public final class Store implements AutoCloseable {
   /** The id that clients know this cluster by, and that its tokens carry. Any thread. */
   public long historyId() {
     return kept.historyId();
+  }
+
+  /** Whether this cluster's nodes can have given a reader this snapshot. Any thread. */
+  public boolean isOfThisCluster(Token snapshot) {
+    Succession last = lineage().succession();
+    return snapshot.clusterId() == historyId()
+        || (snapshot.clusterId() == last.parentId() && snapshot.seq() <= last.sharedSeq());
   }
 
   /** The committed configuration, once there is one. */

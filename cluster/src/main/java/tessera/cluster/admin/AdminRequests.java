@@ -63,6 +63,7 @@ public final class AdminRequests {
   }
 
   public NodeStatus status() {
+    Lineage lineage = self.store().lineage();
     long lagNanos = context.commonSeq().lagNanos();
     OptionalLong lagMillis =
         lagNanos == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(lagNanos / 1_000_000);
@@ -78,8 +79,11 @@ public final class AdminRequests {
         context.coordination().isInTouch(),
         self.follows()
             ? new NodeStatus.Following(
-                self.store().lineage().role() == Lineage.Role.COPYING,
-                self.source().workingPrimary().map(Member::http).orElse(null))
+                lineage.role() == Lineage.Role.COPYING,
+                self.source().workingPrimary().map(Member::http).orElse(null),
+                lineage.role() == Lineage.Role.DEPOSED
+                    ? Long.valueOf(lineage.succession().sharedSeq())
+                    : null)
             : null);
   }
 

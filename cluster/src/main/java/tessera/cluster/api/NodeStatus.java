@@ -23,6 +23,8 @@ public record NodeStatus(
    * Of a node whose cluster follows another.
    *
    * @param sourcePrimary the HTTP address of the source's primary, if that has lately answered
+   * @param deposedAfterSeq if its follower has taken its place by force, the last seq that that has
    */
-  public record Following(boolean isCopying, @Nullable String sourcePrimary) {}
+  public record Following(
+      boolean isCopying, @Nullable String sourcePrimary, @Nullable Long deposedAfterSeq) {}
 }

@@ -97,8 +97,12 @@ public interface Service {
 
   BackupService backups();
 
-  /** Has this follower take the writes over from its source, and gives the timeline once it has. */
-  default CompletableFuture<Long> promote() {
+  default CompletableFuture<Promoted> promote() {
+    return promote(PromotionTerms.PLANNED);
+  }
+
+  /** Has this follower take the writes over from its source. */
+  default CompletableFuture<Promoted> promote(PromotionTerms terms) {
     return CompletableFuture.failedFuture(
         Refusal.Code.INVALID_REQUEST.because("this node is in no cluster"));
   }

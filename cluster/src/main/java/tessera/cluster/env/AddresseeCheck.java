@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.store.id.Token;
 
 /**
  * Keeps out the messages and asks that were meant for another node. An address passes from node to
@@ -42,9 +43,10 @@ public final class AddresseeCheck {
   }
 
   /** An ask names its history, whose snapshots are the same in a follower and its source. */
-  public boolean refusesAsk(long historyId, Addressee to) {
-    boolean isOwn = historyId == self.store().historyId();
-    return refuses("a reader", isOwn ? self.store().identity().clusterId() : historyId, to);
+  public boolean refusesAsk(Token snapshot, Addressee to) {
+    boolean isOwn = self.store().isOfThisCluster(snapshot);
+    return refuses(
+        "a reader", isOwn ? self.store().identity().clusterId() : snapshot.clusterId(), to);
   }
 
   private void complain(String sender, long clusterId, Addressee to) {

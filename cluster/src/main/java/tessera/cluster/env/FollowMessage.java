@@ -2,6 +2,7 @@ package tessera.cluster.env;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
 import tessera.store.checkpoint.Image;
@@ -16,8 +17,11 @@ import tessera.store.part.Blob;
  * that travel as they do within a cluster.
  */
 public sealed interface FollowMessage extends Message {
-  /** Every message between two clusters travels in one of these, which names its addressee's. */
-  record Across(long clusterId, Message message) implements FollowMessage {}
+  /**
+   * Every message between two clusters travels in one of these, which names its addressee's cluster
+   * and its sender's history.
+   */
+  record Across(long clusterId, long historyId, Message message) implements FollowMessage {}
 
   /** Asks any node who takes the writes. */
   record AskOwner(boolean withMembers) implements FollowMessage {}
@@ -55,11 +59,21 @@ public sealed interface FollowMessage extends Message {
   record Exporting(long session, List<Blob> offers) implements FollowMessage {}
 
   /** Within a follower: tells its primary that an operator wants it to end this timeline. */
-  record Promote(long timeline) implements FollowMessage {}
+  record Promote(long timeline, PromotionTerms terms) implements FollowMessage {}
 
   /** See {@link tessera.store.follow.Promotion.Ask}. The owner will follow the one that asks. */
   record AskTurn(Source follower, Lineage copied) implements FollowMessage {}
 
   /** The old owner has committed and recorded this, and will never take writes of that timeline. */
   record Released(Lineage release) implements FollowMessage {}
+
+  /**
+   * A cluster that was promoted by force tells its rival so. Any node passes it on to its primary.
+   *
+   * @param replyTo HOST:PORT of the sender
+   */
+  record Depose(Source winner, Lineage lineage, String replyTo) implements FollowMessage {}
+
+  /** The sender's cluster has committed and recorded that it never takes writes again. */
+  record Deposed() implements FollowMessage {}
 }

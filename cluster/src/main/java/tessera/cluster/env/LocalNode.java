@@ -51,6 +51,7 @@ public final class LocalNode {
   private final GroupDirectory directory;
   private final Reachability reachability;
   private final SourceDirectory source = new SourceDirectory(this);
+  private final Deposition deposition;
   private final Map<String, Member> leaving = new HashMap<>();
   private @Nullable Member listedRun;
   private Member member;
@@ -66,6 +67,7 @@ public final class LocalNode {
     this.environment = environment;
     this.store = store;
     this.listener = listener;
+    this.deposition = new Deposition(store);
     // A restored log names the group that was backed up, which may still be at work.
     this.roster =
         store
@@ -110,6 +112,10 @@ public final class LocalNode {
   /** The cluster that this one follows, if it does. */
   public SourceDirectory source() {
     return source;
+  }
+
+  public Deposition deposition() {
+    return deposition;
   }
 
   public Reachability reachability() {
@@ -372,12 +378,12 @@ public final class LocalNode {
   }
 
   /** To whichever node of that cluster has this address. */
-  void sendToAnyAt(String peer, long clusterId, Message message) {
+  public void sendToAnyAt(String peer, long clusterId, Message message) {
     environment.network().send(peer, across(clusterId, message, null));
   }
 
   private Envelope across(long clusterId, Message message, @Nullable Addressee to) {
-    var wrapped = new FollowMessage.Across(clusterId, message);
+    var wrapped = new FollowMessage.Across(clusterId, store.historyId(), message);
     return new Envelope(
         store.identity().clusterId(), member, epoch(), wrapped, Formats.WIRE, null, to);
   }

@@ -59,7 +59,10 @@ public final class SourceDirectory {
 
   /** Whether the coordinators may know a source, or addresses of it, that this node does not. */
   boolean wantsTheRecord() {
-    return self.follows() && workingPrimary().isEmpty() && rereading.isDue();
+    return self.follows()
+        && !self.deposition().hasHappened()
+        && workingPrimary().isEmpty()
+        && rereading.isDue();
   }
 
   public Optional<Source> recorded() {
@@ -116,20 +119,24 @@ public final class SourceDirectory {
 
   public void tick() {
     Source known = source;
-    if (known == null || !asking.isDue()) {
+    if (known == null || self.deposition().hasHappened() || !asking.isDue()) {
       return;
     }
     var ask = new FollowMessage.AskOwner(members.isEmpty() || askingMembers.isDue());
     primary().ifPresent(node -> self.send(node, ask));
     if (workingPrimary().isEmpty()) {
       wasReferred = false;
-      List<String> peers =
-          Stream.concat(
-                  members(GroupId.primaryOf(known.partitions())).stream().map(Member::peer),
-                  known.peers().stream())
-              .distinct()
-              .toList();
+      List<String> peers = peersOf(known);
       self.sendToAnyAt(peers.get(Math.floorMod(turn++, peers.size())), known.clusterId(), ask);
     }
+  }
+
+  /** Where the nodes are that can be its primary, as last heard and as recorded. */
+  public List<String> peersOf(Source known) {
+    return Stream.concat(
+            members(GroupId.primaryOf(known.partitions())).stream().map(Member::peer),
+            known.peers().stream())
+        .distinct()
+        .toList();
   }
 }

@@ -5,11 +5,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tessera.cluster.api.Promoted;
+import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.api.Role;
+import tessera.cluster.env.Deposition;
 import tessera.cluster.env.FileMessage;
 import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.HeartbeatMessage;
@@ -25,6 +29,7 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.index.Refusal;
 import tessera.store.config.Formats;
+import tessera.store.follow.Promotion;
 import tessera.store.follow.SourceStream;
 import tessera.store.id.LogId;
 import tessera.store.id.StreamPosition;
@@ -40,6 +45,7 @@ public final class ClusterLink {
   private final SourceVouches vouches;
   private final SourceAddresses addresses;
   private final Promoter promoter;
+  private final Deposer deposer;
   private final Map<SourceStream, StreamPuller> pullers = new LinkedHashMap<>();
 
   public ClusterLink(NodeContext context, Supplier<RoleState> roleState, LogExporter exporter) {
@@ -49,7 +55,9 @@ public final class ClusterLink {
     this.exporter = exporter;
     this.vouches = new SourceVouches(context);
     this.addresses = new SourceAddresses(context);
-    this.promoter = new Promoter(context, roleState, this::describe);
+    var recorder = new TurnRecorder(context);
+    this.promoter = new Promoter(context, this::promotion, this::describe, recorder);
+    this.deposer = new Deposer(self, this::promotion, this::describe, recorder);
   }
 
   /** Takes what a {@linkplain Member#foreign foreign} node has sent, but for writes. */
@@ -73,6 +81,8 @@ public final class ClusterLink {
       case FollowMessage.Newest newest when asksTheSource() -> vouches.onNewest(newest);
       case FollowMessage.AskTurn ask -> promoter.onAskTurn(from, ask);
       case FollowMessage.Released news -> promoter.onReleased(news);
+      case FollowMessage.Depose news -> deposer.onForeignDepose(news);
+      case FollowMessage.Deposed _ -> deposer.onDeposed(from);
       default -> livePullers().forEach(puller -> puller.onMessage(from, message));
     }
   }
@@ -87,6 +97,9 @@ public final class ClusterLink {
             .filter(_ -> context.freshness().isServing())
             .orElseThrow(() -> Refusal.Code.LAGGING.because("this node is not serving"))
             .formats();
+    if (self.deposition().hasHappened()) {
+      throw Refusal.Code.INVALID_REQUEST.because(Deposition.NOTICE);
+    }
     if (self.follows()) {
       throw Refusal.Code.INVALID_REQUEST.because("this cluster is a follower; follow its source");
     }
@@ -97,8 +110,12 @@ public final class ClusterLink {
   }
 
   /** See {@link tessera.cluster.api.Service#promote}. */
-  public void promote(CompletableFuture<Long> result) {
-    promoter.promote(result);
+  public void promote(PromotionTerms terms, CompletableFuture<Promoted> result) {
+    new PromoteRequest(context, terms, result).start();
+  }
+
+  public void onDepose(FollowMessage.Depose news) {
+    deposer.onDepose(news);
   }
 
   public void onPromote(FollowMessage.Promote command) {
@@ -108,6 +125,7 @@ public final class ClusterLink {
   private Source describe() {
     return new Source(
         self.store().identity().clusterId(),
+        self.store().historyId(),
         self.group().partitions(),
         members().stream()
             .filter(node -> node.group().ordersWrites())
@@ -128,6 +146,7 @@ public final class ClusterLink {
   public void tick() {
     exporter.tick();
     promoter.tick();
+    deposer.tick();
     if (self.follows()) {
       self.source().tick();
     }
@@ -160,10 +179,15 @@ public final class ClusterLink {
         .toList();
   }
 
+  private Optional<Promotion> promotion() {
+    return roleState.get() instanceof Primary leader ? leader.promotion() : Optional.empty();
+  }
+
   private boolean isOwner() {
     return roleState.get().role() == Role.PRIMARY
         && self.group().ordersWrites()
         && !self.follows()
+        && !self.deposition().hasHappened()
         && context.freshness().lagNanos() < UNCONFIRMED.toNanos();
   }
 

@@ -1,113 +1,117 @@
 package tessera.cluster.follow;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
-import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
-import tessera.cluster.primary.Primary;
 import tessera.cluster.role.NodeContext;
-import tessera.cluster.role.RoleState;
-import tessera.index.Refusal;
 import tessera.store.follow.Promotion;
-import tessera.store.id.Epoch;
 import tessera.store.id.Lineage;
+import tessera.store.id.Succession.Rival;
 
 /**
  * Carries a planned {@link Promotion} between two clusters. The follower's primary asks, and the
- * owner's only answers, so either may be replaced at any step.
+ * owner's only answers, so either may be replaced at any step. If that fails and the operator
+ * accepts a loss, it forces one.
  */
 final class Promoter {
-  private static final Duration REPEAT = Duration.ofMillis(50);
+  static final Duration REPEAT = Duration.ofMillis(50);
 
   /** A command that has not been repeated for this long has ended. */
   private static final Duration WANTED = Duration.ofMillis(500);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(8);
+  /** The same for one that accepts a loss, whose wait would begin anew. */
+  private static final Duration URGED = Duration.ofSeconds(2);
+
+  /** For how long a command that accepts a loss first tries without one. */
+  private static final Duration BEFORE_FORCE = Duration.ofSeconds(5);
 
   private final NodeContext context;
   private final LocalNode self;
-  private final Supplier<RoleState> roleState;
+  private final Supplier<Optional<Promotion>> promotion;
+  private final TurnRecorder recorder;
   private final Supplier<Source> own;
   private final IntervalTimer asking;
   private OptionalLong wantedAt = OptionalLong.empty();
 
-  private boolean isRecording;
+  /**
+   * The first and the last of a run of commands that accept a loss, by a clock that counts pauses.
+   */
+  private OptionalLong urgedSinceNanos = OptionalLong.empty();
+
+  private long urgedAtNanos;
 
   /** {@code own} describes this cluster to one that is to follow it. */
-  Promoter(NodeContext context, Supplier<RoleState> roleState, Supplier<Source> own) {
+  Promoter(
+      NodeContext context,
+      Supplier<Optional<Promotion>> promotion,
+      Supplier<Source> own,
+      TurnRecorder recorder) {
     this.context = context;
     this.self = context.self();
-    this.roleState = roleState;
+    this.promotion = promotion;
+    this.recorder = recorder;
     this.own = own;
     this.asking = new IntervalTimer(self, REPEAT);
   }
 
-  /** On any node: has its cluster take the writes over, and gives the timeline once it has. */
-  void promote(CompletableFuture<Long> result) {
-    if (self.store().lineage().role() == Lineage.Role.RELAYING) {
-      result.completeExceptionally(
-          Refusal.Code.INVALID_REQUEST.because(
-              "this cluster has handed over to one of another layout, and no longer copies; to go back, make a new follower"));
-    } else {
-      await(result, self.now());
-    }
-  }
-
-  private void await(CompletableFuture<Long> result, long since) {
-    Lineage lineage = self.store().lineage();
-    // A node that is cut off may still think its cluster the owner.
-    if (lineage.takesWrites()
-        && context.commonSeq().isServing()
-        && context.commonSeq().lagNanos() < self.now() - since) {
-      result.complete(lineage.timeline());
-    } else if (self.passed(PATIENCE, since)) {
-      result.completeExceptionally(
-          Refusal.Code.UNAVAILABLE.because(obstacle(lineage) + "; ask again"));
-    } else if (!result.isDone()) {
-      if (lineage.follows()) {
-        self.directory()
-            .primary()
-            .ifPresent(
-                primary -> self.send(primary, new FollowMessage.Promote(lineage.timeline())));
-      }
-      self.loop().schedule(REPEAT, () -> await(result, since));
-    }
-  }
-
-  private String obstacle(Lineage lineage) {
-    if (lineage.role() == Lineage.Role.COPYING) {
-      return "this cluster is still copying its source";
-    } else if (!lineage.follows()) {
-      return "this cluster has no primary at work, or is handing over to its follower";
-    } else if (lineage.heir() == self.store().identity().clusterId()) {
-      return "the source has been fenced, and has not said whether it hands over or goes on";
-    }
-    return isCloseBehind()
-        ? "the source did not hand over in time, and goes on taking the writes"
-        : "this cluster is over a second behind its source, or cannot hear it";
-  }
-
   void onPromote(FollowMessage.Promote command) {
-    if (command.timeline() == self.store().lineage().timeline()) {
-      wantedAt = OptionalLong.of(self.now());
+    Lineage lineage = self.store().lineage();
+    if (command.timeline() != lineage.timeline()) {
+      return;
     }
+    wantedAt = OptionalLong.of(self.now());
+    if (command.terms() != PromotionTerms.PLANNED && lineage.follows() && hasUrgedLongEnough()) {
+      promotion.get().ifPresent(side -> side.forced().take(self.newClusterId(), source(lineage)));
+    } else if (command.terms() == PromotionTerms.SOURCE_IS_GONE) {
+      promotion
+          .get()
+          .ifPresent(
+              side ->
+                  lineage
+                      .succession()
+                      .rivals()
+                      .forEach(rival -> side.forced().dropRival(rival.clusterId())));
+    }
+  }
+
+  /**
+   * Commands that were held up arrive together, and so force nothing after their operator has left.
+   */
+  private boolean hasUrgedLongEnough() {
+    long now = self.loop().elapsedNanos();
+    if (urgedSinceNanos.isEmpty() || now - urgedAtNanos > URGED.toNanos()) {
+      urgedSinceNanos = OptionalLong.of(now);
+    }
+    urgedAtNanos = now;
+    return now - urgedSinceNanos.getAsLong() >= BEFORE_FORCE.toNanos();
+  }
+
+  /** An old owner learns where its heir is only as it records its release. */
+  private Rival source(Lineage lineage) {
+    return self.source()
+        .recorded()
+        .map(known -> new Rival(known.clusterId(), self.source().peersOf(known)))
+        .orElse(new Rival(lineage.heir(), List.of()));
   }
 
   void tick() {
     if (!self.follows()) {
       wantedAt = OptionalLong.empty();
+      urgedSinceNanos = OptionalLong.empty();
     } else if (asking.isDue()) {
       boolean isWanted =
           wantedAt.isPresent() && !self.passed(WANTED, wantedAt.getAsLong()) && isCloseBehind();
-      promotion()
+      promotion
+          .get()
           .flatMap(side -> side.ask(isWanted))
           .ifPresent(
               ask ->
@@ -121,7 +125,7 @@ final class Promoter {
   }
 
   void onAskTurn(Member from, FollowMessage.AskTurn ask) {
-    Promotion side = promotion().orElse(null);
+    Promotion side = promotion.get().orElse(null);
     long follower = from.foreignClusterId();
     if (side == null || ask.follower().clusterId() != follower) {
       return;
@@ -139,53 +143,16 @@ final class Promoter {
             side.release()
                 .filter(release -> release.heir() == follower)
                 .ifPresent(
-                    release -> record(ask.follower().after(release), () -> tell.accept(release))));
+                    release ->
+                        recorder.record(
+                            ask.follower().after(release), () -> tell.accept(release))));
   }
 
   void onReleased(FollowMessage.Released news) {
-    promotion().ifPresent(side -> side.onRelease(news.release()));
-  }
-
-  /** A forced recovery may lose the release from the log, and then finds it in the record. */
-  private void record(Source heir, Runnable tell) {
-    if (!isRecording) {
-      isRecording = true;
-      Epoch epoch = self.epoch();
-      Consumer<Optional<Versioned>> done =
-          written -> {
-            isRecording = false;
-            if (written.isPresent()) {
-              self.source().learn(written.get().record());
-              tell.run();
-            }
-          };
-      context
-          .coordination()
-          .read(read -> write(heir, read.filter(found -> isOf(epoch, found)), done));
-    }
-  }
-
-  private void write(Source heir, Optional<Versioned> read, Consumer<Optional<Versioned>> done) {
-    if (read.isPresent()) {
-      context
-          .coordination()
-          .coordinator()
-          .compareAndSet(read.get(), read.get().record().following(heir), done);
-    } else {
-      done.accept(read);
-    }
-  }
-
-  /** A successor that has claimed an epoch may have resumed, for lack of the release. */
-  private static boolean isOf(Epoch epoch, Versioned found) {
-    return found.record().roster().epoch().equals(epoch);
+    promotion.get().ifPresent(side -> side.onRelease(news.release()));
   }
 
   private boolean isCloseBehind() {
     return context.commonSeq().lagNanos() < Promotion.MOST_BEHIND.toNanos();
-  }
-
-  private Optional<Promotion> promotion() {
-    return roleState.get() instanceof Primary leader ? leader.promotion() : Optional.empty();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.env.Deposition;
 import tessera.cluster.env.HeartbeatMessage.FreshnessProof;
 import tessera.cluster.env.LocalNode;
 import tessera.store.id.Epoch;
@@ -45,11 +46,15 @@ public final class CommonSeq implements ReadPoint {
   public boolean isServing() {
     return ofGroup.isServing()
         && (isVouchedByOwnGroup() || ofCluster.isServing())
-        && impasse.isEmpty();
+        && impasse.isEmpty()
+        && !self.deposition().hasHappened();
   }
 
   @Override
   public Optional<String> obstacle() {
+    if (self.deposition().hasHappened()) {
+      return Optional.of(Deposition.NOTICE);
+    }
     List<Integer> now = silent;
     // The primary's group may have no leader for just that reason.
     boolean mayBeTheCause = ofGroup.isServing() || self.group().ordersWrites();

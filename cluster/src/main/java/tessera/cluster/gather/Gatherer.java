@@ -69,7 +69,7 @@ public final class Gatherer implements Partitions {
   /** Has other nodes' asks answered from now on. */
   public void listen() {
     var check = new AddresseeCheck(self);
-    network.answerWith(local, (to, ask) -> check.refusesAsk(ask.snapshot().clusterId(), to));
+    network.answerWith(local, (to, ask) -> check.refusesAsk(ask.snapshot(), to));
   }
 
   /** On the loop. */
@@ -164,7 +164,7 @@ public final class Gatherer implements Partitions {
 
     @Override
     public CompletableFuture<byte[]> answer(Ask ask) {
-      if (ask.snapshot().clusterId() != self.store().historyId()
+      if (!self.store().isOfThisCluster(ask.snapshot())
           || ask.partition() != self.group().partition()) {
         return refuse("does not hold that partition");
       }

@@ -264,7 +264,7 @@ public final class SnapshotSelector {
 
     /** The latest token follows all that this history has issued. A restore may have gone back. */
     private void refuseIfOfAnotherHistory(Token newest) {
-      if (hasTokenAfter(newest.epoch())) {
+      if (hasTokenAfter(newest.epoch()) && !self.follows()) {
         refuse(Code.WRITE_LOST.because("the token is of a history that was given up"));
       }
     }

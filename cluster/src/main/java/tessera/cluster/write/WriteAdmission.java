@@ -289,7 +289,7 @@ public final class WriteAdmission {
     return primary
         .get()
         .flatMap(Primary::writer)
-        .filter(_ -> self.store().lineage().takesWrites())
+        .filter(_ -> self.store().lineage().takesWrites() && !self.deposition().hasHappened())
         .filter(open -> open.promotion().filter(Promotion::holdsWrites).isEmpty());
   }
 

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Caller;
+import tessera.cluster.env.Deposition;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Timeouts;
@@ -76,19 +77,24 @@ public final class WriteForwarder {
       new WriteOutcome.Refused(
           Code.UNAVAILABLE, "there is no primary with a standby; the batch was not applied");
 
+  private static final WriteOutcome DEPOSED =
+      new WriteOutcome.Refused(Code.UNAVAILABLE, Deposition.NOTICE);
+
   /**
    * A batch or a change of the configuration, as its message under any id.
    *
+   * @param forcedBefore the forced promotions before it came, which tell its history
    * @param onQueued runs when the primary has it among the batches with filters, which it bounds
    */
   private record Write(
       LongFunction<Message> request,
       Caller caller,
       long arrivedAt,
+      int forcedBefore,
       Runnable onQueued,
       Consumer<WriteOutcome> done) {
     Write asIfArrivedAt(long now) {
-      return new Write(request, caller, now, onQueued, done);
+      return new Write(request, caller, now, forcedBefore, onQueued, done);
     }
   }
 
@@ -201,7 +207,7 @@ public final class WriteForwarder {
               result.complete(
                   outcome.equals(NO_PRIMARY)
                       ? unsettled("there is no primary with a standby")
-                      : outcome));
+                      : outcome.equals(DEPOSED) ? unsettled(Deposition.NOTICE) : outcome));
     }
     return result;
   }
@@ -380,10 +386,12 @@ public final class WriteForwarder {
       Caller caller,
       Runnable onQueued,
       Consumer<WriteOutcome> done) {
+    int forced = forcedPromotions();
     caller.confirm(
         () ->
             self.loop()
-                .execute(() -> route(new Write(request, caller, self.now(), onQueued, done))),
+                .execute(
+                    () -> route(new Write(request, caller, self.now(), forced, onQueued, done))),
         refusal -> done.accept(refused(refusal)));
   }
 
@@ -391,7 +399,20 @@ public final class WriteForwarder {
     return new WriteOutcome.Refused(refusal.code(), refusal.detail());
   }
 
+  private int forcedPromotions() {
+    return self.store().lineage().succession().count();
+  }
+
   private void route(Write write) {
+    if (self.deposition().hasHappened()) {
+      finish(write, DEPOSED);
+      return;
+    }
+    if (write.forcedBefore() != forcedPromotions()) {
+      // Its client has yet to learn that earlier writes may be lost.
+      finish(write, NO_PRIMARY);
+      return;
+    }
     Optional<Member> primary = workingPrimary();
     if (primary.isEmpty()
         || (primary.get().equals(bouncedBy) && !self.passed(AFTER_BOUNCE, bouncedAt))) {

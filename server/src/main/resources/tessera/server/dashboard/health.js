@@ -40,6 +40,9 @@ export function judge(cluster, status, troubles) {
     return [stopped, "bad"];
   }
   const { following } = status;
+  if (following && "deposed_after_seq" in following) {
+    return [`Deposed by its follower after seq ${following.deposed_after_seq}`, "bad"];
+  }
   if (following && !status.serving) {
     return [following.copying ? "Copying its source" : following.source_primary ? "Catching up with its source" : "Its source does not answer", "bad"];
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import tessera.cluster.api.Service;
 import tessera.sim.client.Clients;
@@ -18,7 +19,7 @@ import tessera.sim.world.World;
 /**
  * One seed on a cluster and its follower: clients use both, through a storm in each and faults of
  * the link between them, perhaps with promotions, and then the calm in which the follower must
- * catch up.
+ * catch up. Some seeds end in a {@link Disaster}.
  */
 public final class FollowerSimulation {
   public static final List<String> REQUIRED_COVERAGE =
@@ -29,7 +30,9 @@ public final class FollowerSimulation {
           "followers that caught up",
           "promotions",
           "promotions to another layout",
-          "runs with a return");
+          "runs with a return",
+          "regions deposed",
+          "writes lost in a disaster");
 
   private static final List<Integer> PARTITIONS = List.of(1, 1, 1, 1, 2, 2, 2, 4);
 
@@ -74,6 +77,9 @@ public final class FollowerSimulation {
     clients.allowDependentLines();
     // Each cluster has its own pins, so a use in one keeps nothing in the other.
     clients.expectEarlyExpiry();
+    Optional<Disaster> disaster =
+        dice.chance(0.25) ? Optional.of(new Disaster(source, link, dice)) : Optional.empty();
+    disaster.ifPresent(_ -> clients.stop());
     List<Storm> storms = new ArrayList<>();
     perhapsStorm(source, clients, storms);
     world.runFor(dice.millis(100, 6_000));
@@ -85,10 +91,16 @@ public final class FollowerSimulation {
     if (dice.chance(0.6)) {
       promoteSoon();
     }
-    world.runFor(Duration.ofSeconds(dice.between(8, 20)));
+    world.runFor(
+        Duration.ofSeconds(disaster.isPresent() ? dice.between(3, 8) : dice.between(8, 20)));
+    disaster.ifPresent(Disaster::strike);
     calm = true;
     storms.forEach(Storm::stop);
     source.heal();
+    disaster.ifPresentOrElse(Disaster::finish, () -> finish(clients));
+  }
+
+  private void finish(Clients clients) {
     if (dice.chance(0.2)) {
       cutLinkForLong(clients);
     }

@@ -176,6 +176,18 @@ public final class Cluster {
     return follower;
   }
 
+  /** Stops checking what holds only while it and its partner have one history. */
+  public void expectForcedPromotion() {
+    List<Invariant> shared = List.of(schemas, synonyms, floors, lag);
+    withPartner().forEach(each -> each.invariants.keepOnly(Predicate.not(shared::contains)));
+  }
+
+  /** Whether any of its nodes has logged that its partner has taken its place by force. */
+  public boolean isDeposed() {
+    return running().stream()
+        .anyMatch(each -> each.store().lineage().role() == Lineage.Role.DEPOSED);
+  }
+
   /** Itself, and its follower or its source. */
   public List<Cluster> withPartner() {
     return partner == null ? List.of(this) : List.of(this, partner);
@@ -184,6 +196,11 @@ public final class Cluster {
   private Source asSource() {
     return new Source(
         clusterId,
+        running().stream()
+            .filter(Machine::isServing)
+            .mapToLong(each -> each.store().historyId())
+            .findFirst()
+            .orElse(clusterId),
         layout.partitions(),
         primaryGroup().machines().stream()
             .filter(each -> each.isUp() || running().isEmpty())
@@ -443,7 +460,7 @@ public final class Cluster {
 
   /** Whether every group {@linkplain SimulatedGroup#isHealthy is healthy}, at the same seq. */
   public boolean isHealthy() {
-    if (isRetired()) {
+    if (partner != null && (isRetired() || isDeposed())) {
       return true;
     }
     return groups.stream().allMatch(SimulatedGroup::isHealthy)

@@ -3,15 +3,21 @@ package tessera.sim.cluster;
 import java.util.HashMap;
 import java.util.Map;
 import tessera.store.Store;
+import tessera.store.id.Lineage;
 
 /**
- * Each timeline has one cluster that takes writes, and the next begins only when that cluster has
- * committed that it takes no more.
+ * Each timeline of a history has one cluster that takes writes, and the next begins only when that
+ * cluster has committed that it takes no more. A deposed cluster never goes on, and one of the two
+ * is never deposed.
  */
 final class OneOwner implements Invariant {
+  private record Timeline(long historyId, long number) {}
+
   private final Cluster cluster;
-  private final Map<Long, Long> ownersByTimeline = new HashMap<>();
-  private final Map<Long, Long> newestSeqByTimeline = new HashMap<>();
+  private final Map<Timeline, Long> owners = new HashMap<>();
+  private final Map<Timeline, Long> newestSeqs = new HashMap<>();
+  private long deposedId;
+  private long deposedSeq;
 
   OneOwner(Cluster cluster) {
     this.cluster = cluster;
@@ -20,18 +26,30 @@ final class OneOwner implements Invariant {
   @Override
   public void afterTask(Machine machine) {
     Store store = machine.store();
-    if (store.config().isEmpty() || !store.lineage().takesWrites()) {
+    long own = store.identity().clusterId();
+    long seq = store.snapshots().newestSeq();
+    if (store.lineage().role() == Lineage.Role.DEPOSED && own != deposedId) {
+      if (deposedId != 0) {
+        throw cluster.stuck("both clusters are deposed");
+      }
+      deposedId = own;
+      deposedSeq = seq;
+    }
+    if (!store.lineage().takesWrites() || store.config().isEmpty()) {
       return;
     }
-    long timeline = store.lineage().timeline();
-    long own = store.identity().clusterId();
-    if (ownersByTimeline.computeIfAbsent(timeline, _ -> own) != own) {
-      throw cluster.stuck("both clusters take the writes of timeline " + timeline);
+    if (own == deposedId && seq > deposedSeq) {
+      throw cluster.stuck("%s takes a write after its cluster was deposed".formatted(machine));
     }
-    long seq = store.snapshots().newestSeq();
-    long before = newestSeqByTimeline.getOrDefault(timeline, -1L);
-    newestSeqByTimeline.put(timeline, Math.max(before, seq));
-    if (before >= 0 && seq > before && ownersByTimeline.containsKey(timeline + 1)) {
+    var timeline = new Timeline(store.historyId(), store.lineage().timeline());
+    if (owners.computeIfAbsent(timeline, _ -> own) != own) {
+      throw cluster.stuck("both clusters take the writes of " + timeline);
+    }
+    long before = newestSeqs.getOrDefault(timeline, -1L);
+    newestSeqs.put(timeline, Math.max(before, seq));
+    if (before >= 0
+        && seq > before
+        && owners.containsKey(new Timeline(timeline.historyId, timeline.number + 1))) {
       throw cluster.stuck("%s takes a write after its successor has begun".formatted(machine));
     }
   }

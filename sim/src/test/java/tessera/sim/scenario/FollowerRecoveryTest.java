@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tessera.cluster.api.PromotionTerms;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
@@ -101,5 +102,38 @@ class FollowerRecoveryTest extends FollowerScenario {
     promote();
 
     assertThat(saveBatch().seq()).isEqualTo(before.seq() + 1);
+  }
+
+  @Test
+  void aForcedRecoveryThatLosesTheDeposingTakesNoWrites() {
+    startBoth();
+    Map<Machine, Backup> old = backUp(cluster);
+    var cut = drop(link);
+    force();
+    cut.lift();
+    awaitDeposed();
+    drop(link);
+
+    forceBackTo(follower, old);
+
+    assertThat(lineageOf(follower).role()).as("the old region's role").isEqualTo(Role.DEPOSED);
+  }
+
+  @Test
+  void aForcedRecoveryThatLosesAForcedTakeLeadsToAnotherHistory() {
+    startBoth();
+    Token kept = saveBatch();
+    assertLevel();
+    Map<Machine, Backup> old = backUp(follower);
+    drop(link);
+    force();
+    Token lost = saveBatch();
+
+    forceBackTo(cluster, old);
+    ask(cluster, PromotionTerms.ACCEPT_DATA_LOSS);
+
+    assertThat(saveBatch().clusterId()).isNotIn(kept.clusterId(), lost.clusterId());
+    assertThat(refusalOf(cluster.primary(), after(kept))).isEmpty();
+    assertThat(refusalOf(cluster.primary(), after(lost))).contains(Code.WRITE_LOST);
   }
 }

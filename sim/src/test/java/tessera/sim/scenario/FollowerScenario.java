@@ -11,6 +11,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.params.Parameter;
+import tessera.cluster.api.Promoted;
+import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.cluster.env.FollowMessage;
@@ -112,9 +114,27 @@ abstract class FollowerScenario extends Scenario {
 
   /** From here on {@code cluster} is the new owner. */
   long promote() {
-    long timeline = cluster.await(follower.standbys().getFirst().call(Service::promote));
+    long timeline = cluster.await(follower.standbys().getFirst().call(Service::promote)).timeline();
     swap();
     return timeline;
+  }
+
+  /** Accepts a loss. From here on {@code cluster} is the new owner. */
+  Promoted force() {
+    cluster.expectForcedPromotion();
+    Promoted promoted = ask(follower, PromotionTerms.ACCEPT_DATA_LOSS);
+    swap();
+    return promoted;
+  }
+
+  static Promoted ask(Cluster side, PromotionTerms terms) {
+    return side.await(side.primary().call(node -> node.promote(terms)));
+  }
+
+  void awaitDeposed() {
+    cluster.await(
+        "the old region has said that it is deposed",
+        () -> lineageOf(cluster).succession().rivals().isEmpty());
   }
 
   void swap() {
@@ -149,6 +169,6 @@ abstract class FollowerScenario extends Scenario {
 
   static Predicate<Packet> askTurn(Predicate<AskTurn> test) {
     return packet ->
-        packet.message() instanceof FollowMessage.Across(_, AskTurn ask) && test.test(ask);
+        packet.message() instanceof FollowMessage.Across(_, _, AskTurn ask) && test.test(ask);
   }
 }

@@ -119,4 +119,23 @@ class OtherLayoutTest extends FollowerScenario {
         .allMatch(
             id -> side.holds(side.partition(Partitioner.partitionOf(id, count)).leader(), id));
   }
+
+  @Test
+  void itTakesOverByForce() {
+    start(Layout.of(2).withPartitions(partitions));
+    startFollower(cluster.layout().withPartitions(followers));
+    Token kept = churn(ofSeconds(1));
+    assertHasJustThoseListings(follower);
+    drop(link);
+    Token lost = saveBatch();
+
+    force();
+    churn(ofSeconds(1));
+
+    assertHasJustThoseListings(cluster);
+    for (Machine node : cluster.machines()) {
+      assertThat(refusalOf(node, after(kept))).isEmpty();
+      assertThat(refusalOf(node, after(lost))).contains(Refusal.Code.WRITE_LOST);
+    }
+  }
 }

@@ -39,6 +39,8 @@ public interface Promotion {
   /** On a follower: takes over, if this is the release of the fence that it holds. */
   void onRelease(Lineage release);
 
+  ForcedPromotion forced();
+
   /** Whether it refuses writes for a promotion, so that they had better wait. */
   boolean holdsWrites();
 }

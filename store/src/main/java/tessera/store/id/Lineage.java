@@ -23,13 +23,16 @@ public record Lineage(
     long epochOffset,
     LogId turn,
     long heir,
-    int sourcePartitions) {
+    int sourcePartitions,
+    Succession succession) {
   /** Of a cluster that has never followed, and never been fenced. */
-  public static final Lineage FIRST = new Lineage(Role.OPEN, 0, 0, 0, LogId.START, 0, 0);
+  public static final Lineage FIRST =
+      new Lineage(Role.OPEN, 0, 0, 0, LogId.START, 0, 0, Succession.NONE);
 
   /** Of a new follower. */
   public static Lineage copying(long historyId, int sourcePartitions) {
-    return new Lineage(Role.COPYING, historyId, 0, 0, LogId.START, 0, sourcePartitions);
+    return new Lineage(
+        Role.COPYING, historyId, 0, 0, LogId.START, 0, sourcePartitions, Succession.NONE);
   }
 
   /** What a cluster does with writes. */
@@ -43,12 +46,14 @@ public record Lineage(
     /** It copies them from the owner. */
     FOLLOWING,
     /** It has handed over to a cluster of another layout, and only passes them on. */
-    RELAYING
+    RELAYING,
+    /** Another has been promoted by force, and has gone on in a history of its own. */
+    DEPOSED
   }
 
   /** Whether another cluster is the owner. */
   public boolean follows() {
-    return copies() || role == Role.RELAYING;
+    return copies() || role == Role.RELAYING || role == Role.DEPOSED;
   }
 
   public boolean copies() {
@@ -71,12 +76,20 @@ public record Lineage(
 
   /** The same place in the history, as a follower of a cluster with so many partitions has it. */
   public Lineage following(Role other, int partitions) {
-    return new Lineage(other, historyId, timeline, epochOffset, turn, heir, partitions);
+    return new Lineage(other, historyId, timeline, epochOffset, turn, heir, partitions, succession);
   }
 
   /** With this id, unless it names one. */
   public Lineage inHistory(long id) {
-    return new Lineage(role, historyIdOr(id), timeline, epochOffset, turn, heir, sourcePartitions);
+    return new Lineage(
+        role, historyIdOr(id), timeline, epochOffset, turn, heir, sourcePartitions, succession);
+  }
+
+  /** Whether a cluster with that lineage must yield to this owner. Of two, at most one must. */
+  public boolean outranks(Lineage other) {
+    return succession.count() == other.succession.count()
+        ? historyId > other.historyId
+        : succession.count() > other.succession.count();
   }
 
   public static Lineage read(DataInput in) throws IOException {
@@ -91,7 +104,8 @@ public record Lineage(
         in.readZLong(),
         LogId.read(in),
         in.readLong(),
-        in.readVInt());
+        in.readVInt(),
+        Succession.read(in));
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -103,5 +117,6 @@ public record Lineage(
     turn.write(out);
     out.writeLong(heir);
     out.writeVInt(sourcePartitions);
+    succession.write(out);
   }
 }

@@ -216,6 +216,11 @@ public record EpochHistory(
         ownTerms);
   }
 
+  EpochHistory withAncestor(AncestorCluster parent) {
+    return new EpochHistory(
+        terms, Stream.concat(ancestors.stream(), Stream.of(parent)).toList(), roundTerms, ownTerms);
+  }
+
   public List<Long> ancestorIds() {
     return ancestors.stream().map(AncestorCluster::clusterId).toList();
   }

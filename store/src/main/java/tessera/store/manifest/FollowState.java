@@ -7,6 +7,7 @@ import org.apache.lucene.store.DataOutput;
 import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.StreamPosition;
+import tessera.store.id.Succession;
 import tessera.store.log.LogRecord;
 
 /**
@@ -35,7 +36,7 @@ public record FollowState(
           new FollowState(
               next, List.of(), fence, lineage.follows() ? record.previous() : beforeTake, false);
       case FENCED -> new FollowState(next, List.of(), record.id(), beforeTake, false);
-      case COPYING, RELAYING ->
+      case COPYING, RELAYING, DEPOSED ->
           new FollowState(
               next,
               List.of(),
@@ -72,7 +73,8 @@ public record FollowState(
 
   /** Of a new cluster, whose history is its own. */
   static FollowState alone(long epochOffset) {
-    var lineage = new Lineage(Lineage.Role.OPEN, 0, 0, epochOffset, LogId.START, 0, 0);
+    var lineage =
+        new Lineage(Lineage.Role.OPEN, 0, 0, epochOffset, LogId.START, 0, 0, Succession.NONE);
     return new FollowState(lineage, List.of(), LogId.START, LogId.START, false);
   }
 

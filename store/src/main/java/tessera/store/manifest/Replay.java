@@ -11,9 +11,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
-import tessera.index.segment.SegmentCache;
 import tessera.store.changes.ChangeHistory;
 import tessera.store.changes.IdRun;
+import tessera.store.config.AncestorCluster;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.file.Extent;
@@ -21,13 +21,13 @@ import tessera.store.id.Epoch;
 import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.SourceOffsets;
+import tessera.store.id.Succession;
 import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
 import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.log.SeqJump;
-import tessera.store.part.MergeChanges;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
@@ -37,7 +37,6 @@ import tessera.store.round.RoundKeys;
 import tessera.store.round.RoundList;
 import tessera.store.round.RoundMark;
 import tessera.store.round.SharedState;
-import tessera.store.segment.SegmentJournals;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -338,6 +337,15 @@ public final class Replay {
           edit instanceof Edit.Turn && SeqJump.isForcedBetween(history.lastEpoch(), epoch);
       open(epoch, new Edit.Lead(jumps ? SeqJump.BY_EPOCH : SeqJump.NONE));
     }
+    Succession before = following.lineage().succession();
+    Succession after = next.succession();
+    if (next.takesWrites() && after.count() > before.count()) {
+      history = history.withAncestor(new AncestorCluster(after.parentId(), after.sharedSeq()));
+    }
+    if (next.takesWrites() && !after.equals(before)) {
+      // Until now a try may have gone to a rival.
+      noteLostKeys();
+    }
     following = source == null ? following.turnedTo(next, record) : following.copying(next, source);
   }
 
@@ -374,7 +382,7 @@ public final class Replay {
     for (Part part : commit.segments()) {
       if (part.id().kind().isSegment() && !isLost(part)) {
         segmentsOf(part.id().kind())
-            .add(parts.ownShare(openSegment(part, parts.loadedJournals(part))));
+            .add(parts.ownShare(opener().open(part, parts.loadedJournals(part))));
       }
     }
     addKeys(commit.keys());
@@ -410,7 +418,7 @@ public final class Replay {
       long liveCount = Manifest.liveCount(family);
       List<StoredSegment> inputs = family.stream().filter(isInput).toList();
       require(retire(family, isInput) == merge.inputs().size(), "merges an unknown segment");
-      merge.output().ifPresent(part -> family.add(openMerged(part, merge, inputs)));
+      merge.output().ifPresent(part -> family.add(opener().openMerged(part, merge, inputs)));
       require(Manifest.liveCount(family) == liveCount, "changes the number of listings");
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
@@ -441,7 +449,7 @@ public final class Replay {
     if (merge.parts().stream().anyMatch(this::isLost)) {
       parts.lostParts().add(output.id());
     } else if (merge.kind().isSegment()) {
-      segmentsOf(merge.kind()).add(openMerged(output, merge, List.of()));
+      segmentsOf(merge.kind()).add(opener().openMerged(output, merge, List.of()));
     } else {
       keyRuns.add(openKeys(output));
     }
@@ -530,33 +538,8 @@ public final class Replay {
     return gone.size();
   }
 
-  /** Journals that were made ready for some other record are left for those in the file. */
-  private StoredSegment openMerged(Part part, Edit.Merge merge, List<StoredSegment> inputs) {
-    List<Part> rounds = merge.rounds();
-    SegmentJournals loaded = parts.loadedJournals(part);
-    Optional<MergeChanges> rest =
-        loaded == null ? Optional.empty() : loaded.lackOf(rounds.size(), merge.changes());
-    SegmentJournals usable = rest.isPresent() ? loaded : null;
-    MergeChanges due = rest.orElse(merge.changes());
-    StoredSegment output = openSegment(part, usable);
-    for (Part changes : rounds.subList(usable == null ? 0 : usable.rounds(), rounds.size())) {
-      output = output.withRound(locate(changes));
-    }
-    // A second edition was analysed afresh, and may have other terms than the inputs.
-    if (output.editions() == null) {
-      cacheOf(output).inherit(inputs.stream().map(Replay::cacheOf).toList());
-    }
-    return parts.ownShare(output.delete(due.deleted()).patch(due.patches()));
-  }
-
-  private static SegmentCache cacheOf(StoredSegment stored) {
-    return stored.live().segment().cache();
-  }
-
-  private StoredSegment openSegment(Part part, @Nullable SegmentJournals loaded) {
-    StoredSegment opened =
-        StoredSegment.open(part, locate(part), loaded, Objects.requireNonNull(settings).schema());
-    return part.inline() ? opened.load() : opened;
+  private SegmentOpener opener() {
+    return new SegmentOpener(parts, this::locate, Objects.requireNonNull(settings).schema());
   }
 
   private KeyRun openKeys(Part part) {

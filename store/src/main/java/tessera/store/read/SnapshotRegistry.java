@@ -35,6 +35,7 @@ import tessera.store.id.GroupId;
 import tessera.store.id.Lineage;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
+import tessera.store.log.SeqJump;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
@@ -366,19 +367,25 @@ public final class SnapshotRegistry implements Snapshots {
 
   /** The id that its tokens carry. Any thread. */
   public long historyId() {
-    SnapshotState state = newest;
+    return historyId(newest);
+  }
+
+  private long historyId(@Nullable SnapshotState state) {
     long own = clusterId.getAsLong();
     return state == null ? own : state.manifest().lineage().historyIdOr(own);
   }
 
   @Override
   public boolean reached(Token token) {
-    long cluster = historyId();
+    SnapshotState state = newest;
+    long cluster = historyId(state);
     boolean foreign = cluster != 0 && token.clusterId() != cluster;
+    if (foreign && state != null && mayYetTakeOverAs(token, state.manifest())) {
+      return false;
+    }
     if (foreign && ancestors().isEmpty()) {
       throw INVALID_REQUEST.because("token: it comes from another cluster");
     }
-    SnapshotState state = newest;
     if (state == null) {
       return false;
     }
@@ -404,6 +411,13 @@ public final class SnapshotRegistry implements Snapshots {
       return true;
     }
     throw WRITE_LOST.because("seq " + token.seq() + " of epoch " + token.epoch() + " was given up");
+  }
+
+  /** A follower's node may lack the forced promotion after which its own primary issued this. */
+  private static boolean mayYetTakeOverAs(Token token, Manifest state) {
+    return state.lineage().follows()
+        && !state.history().ancestorIds().contains(token.clusterId())
+        && SeqJump.isForcedBetween(state.history().lastRoundEpoch(), token.epoch());
   }
 
   @Override

@@ -1,18 +1,13 @@
 package tessera.store.write.copy;
 
 import java.time.Duration;
-import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.store.config.Formats;
 import tessera.store.context.StoreContext;
-import tessera.store.env.DiskFullException;
+import tessera.store.follow.ForcedPromotion;
 import tessera.store.follow.Promotion;
 import tessera.store.id.Lineage;
-import tessera.store.log.Edit;
 import tessera.store.manifest.LogTail;
 import tessera.store.round.Builders;
 import tessera.store.write.round.RoundLog;
@@ -22,31 +17,19 @@ import tessera.store.write.round.RoundLog;
  * then releases or resumes. The follower takes over only when it is told of the release.
  */
 public final class PlannedPromotion implements Promotion {
-  private static final Logger LOG = LoggerFactory.getLogger(PlannedPromotion.class);
 
   /** Writes wait for no longer than this, for their own drain and then for the follower's. */
-  private static final Duration HOLD = Duration.ofSeconds(3);
+  static final Duration HOLD = Duration.ofSeconds(3);
 
   /** After a hold that came to nothing, so that a command which keeps trying starves no write. */
-  private static final Duration RESPITE = Duration.ofSeconds(2);
-
-  /** What it needs of its writer. */
-  public interface Writer {
-    boolean isServing();
-
-    /** Ends what would take long, and says whether all else that it took has been committed. */
-    boolean drain();
-
-    /** A change of role has been logged. */
-    void onTurn();
-  }
+  static final Duration RESPITE = Duration.ofSeconds(2);
 
   private final StoreContext context;
   private final LogTail tail;
   private final long clusterId;
   private final Builders builders;
-  private final @Nullable RoundLog rounds;
-  private final Writer writer;
+  private final TurnLog turns;
+  private final ForcedTurns forced;
 
   /** The follower for which it is draining, or 0. */
   private long drainingFor;
@@ -65,13 +48,13 @@ public final class PlannedPromotion implements Promotion {
       long clusterId,
       Builders builders,
       @Nullable RoundLog rounds,
-      Writer writer) {
+      TurnLog.Writer writer) {
     this.context = context;
     this.tail = tail;
     this.clusterId = clusterId;
     this.builders = builders;
-    this.rounds = rounds;
-    this.writer = writer;
+    this.turns = new TurnLog(tail, builders, rounds, writer);
+    this.forced = new ForcedTurns(context, tail, clusterId, turns);
     this.openedNanos = context.jobs().nanos();
     this.mayHoldNanos = openedNanos;
   }
@@ -79,7 +62,7 @@ public final class PlannedPromotion implements Promotion {
   @Override
   public Optional<Ask> ask(boolean isWanted) {
     Lineage own = lineage();
-    if (own.role() != Lineage.Role.FOLLOWING || !isSettled()) {
+    if (own.role() != Lineage.Role.FOLLOWING || !turns.isSettled()) {
       return Optional.empty();
     }
     if (isWanted && context.jobs().nanos() - openedNanos > MOST_BEHIND.toNanos()) {
@@ -96,7 +79,9 @@ public final class PlannedPromotion implements Promotion {
   public void onAsk(Ask ask) {
     Lineage own = lineage();
     Lineage theirs = ask.copied();
-    if (!isSettled() || theirs.timeline() != own.timeline() || !theirs.turn().equals(own.turn())) {
+    if (!turns.isSettled()
+        || theirs.timeline() != own.timeline()
+        || !theirs.turn().equals(own.turn())) {
       return;
     }
     if (own.takesWrites()
@@ -107,7 +92,7 @@ public final class PlannedPromotion implements Promotion {
       heldSinceNanos = context.jobs().nanos();
       advance();
     } else if (isOwnFence(own) && own.heir() == ask.follower() && theirs.heir() == own.heir()) {
-      turn(
+      turns.log(
           new Lineage(
               ask.partitions() == partitions() ? Lineage.Role.FOLLOWING : Lineage.Role.RELAYING,
               own.historyId(),
@@ -115,7 +100,8 @@ public final class PlannedPromotion implements Promotion {
               own.epochOffset(),
               own.turn(),
               own.heir(),
-              ask.partitions()));
+              ask.partitions(),
+              own.succession()));
     }
   }
 
@@ -131,7 +117,7 @@ public final class PlannedPromotion implements Promotion {
   @Override
   public void onRelease(Lineage release) {
     Lineage own = lineage();
-    if (isSettled()
+    if (turns.isSettled()
         && own.role() == Lineage.Role.FOLLOWING
         && own.heir() == clusterId
         && release.timeline() == own.timeline() + 1
@@ -141,20 +127,37 @@ public final class PlannedPromotion implements Promotion {
           tail.staged().log().following().isInDoubt() && unreleasedTimeline != own.timeline();
       long fenced = tail.staged().tokenEpoch().value();
       long offset = isInDoubt ? fenced : fenced + 1 - tail.nextId().epoch().value();
-      turn(
+      turns.log(
           new Lineage(
-              Lineage.Role.OPEN, own.historyId(), release.timeline(), offset, tail.nextId(), 0, 0));
+              Lineage.Role.OPEN,
+              own.historyId(),
+              release.timeline(),
+              offset,
+              tail.nextId(),
+              0,
+              0,
+              own.succession()));
     }
   }
 
   @Override
+  public ForcedPromotion forced() {
+    return forced;
+  }
+
+  @Override
   public boolean holdsWrites() {
+    return isUnderWay() || forced.holdsWrites();
+  }
+
+  private boolean isUnderWay() {
     return drainingFor != 0 || lineage().role() == Lineage.Role.FENCED;
   }
 
   /** Fences once it has drained, and takes writes again when it has held them for too long. */
   public void advance() {
-    if (!holdsWrites() || !writer.isServing() || !tail.isSound()) {
+    forced.advance();
+    if (!isUnderWay() || !turns.isAtWork()) {
       return;
     }
     Lineage own = lineage();
@@ -163,12 +166,12 @@ public final class PlannedPromotion implements Promotion {
       mayHoldNanos = context.jobs().nanos() + RESPITE.toNanos();
     }
     if (own.role() == Lineage.Role.FENCED) {
-      if ((isOverdue || !isOwnFence(own)) && mayLogRound()) {
+      if ((isOverdue || !isOwnFence(own)) && turns.mayLog()) {
         turnAsOwner(Lineage.Role.OPEN, 0);
       }
-    } else if (isOverdue) {
+    } else if (isOverdue || own.follows()) {
       drainingFor = 0;
-    } else if (writer.drain() && mayLogRound()) {
+    } else if (turns.drain()) {
       long follower = drainingFor;
       drainingFor = 0;
       turnAsOwner(Lineage.Role.FENCED, follower);
@@ -183,11 +186,6 @@ public final class PlannedPromotion implements Promotion {
     return tail.staged().lineage();
   }
 
-  /** Whether the last change of role is committed, so that it may be built on. */
-  private boolean isSettled() {
-    return writer.isServing() && tail.isSound() && lineage().equals(tail.committed().lineage());
-  }
-
   /** A forced recovery may have taken the log back to a fence that it had ended. */
   private boolean isOwnFence(Lineage own) {
     return own.role() == Lineage.Role.FENCED && own.turn().epoch().equals(tail.nextId().epoch());
@@ -197,13 +195,9 @@ public final class PlannedPromotion implements Promotion {
     return builder.publishedRound() >= tail.committed().round();
   }
 
-  private boolean mayLogRound() {
-    return builders.obstacle().isEmpty();
-  }
-
   private void turnAsOwner(Lineage.Role role, long heir) {
     Lineage own = lineage();
-    turn(
+    turns.log(
         new Lineage(
             role,
             own.historyIdOr(clusterId),
@@ -211,20 +205,7 @@ public final class PlannedPromotion implements Promotion {
             own.epochOffset(),
             tail.nextId(),
             heir,
-            0));
-  }
-
-  private void turn(Lineage next) {
-    try {
-      tail.append(rounds == null ? new Edit.Turn(next) : rounds.turn(next), List.of());
-    } catch (DiskFullException evenWithBallast) {
-      return;
-    }
-    LOG.info(
-        "This cluster is {} in timeline {}, at seq {}",
-        next.role().name().toLowerCase(Locale.ROOT),
-        next.timeline(),
-        tail.staged().seq());
-    writer.onTurn();
+            0,
+            own.succession()));
   }
 }

@@ -32,6 +32,7 @@ import tessera.store.write.bulk.BulkWorker;
 import tessera.store.write.copy.Copier;
 import tessera.store.write.copy.OrderingCopier;
 import tessera.store.write.copy.PlannedPromotion;
+import tessera.store.write.copy.TurnLog;
 import tessera.store.write.queue.BatchLogger;
 import tessera.store.write.queue.BatchReparser;
 import tessera.store.write.queue.BulkWriter;
@@ -210,9 +211,13 @@ public final class EpochWriter extends LogWriter {
     }
   }
 
-  /** While the partitions may have writes that this log lacks, it vouches for no earlier try. */
+  /**
+   * While the partitions or a rival may have writes that this log lacks, it vouches for no earlier
+   * try.
+   */
   private OptionalLong keptMillisOf(IdempotencyKey key) {
     return builders.obstacle().isPresent()
+            || !tail.staged().lineage().succession().rivals().isEmpty()
         ? OptionalLong.of(0)
         : tail.staged().keptMillisOf(key, servedMillis);
   }
@@ -419,7 +424,7 @@ public final class EpochWriter extends LogWriter {
     }
   }
 
-  private final class Promoted implements PlannedPromotion.Writer {
+  private final class Promoted implements TurnLog.Writer {
     @Override
     public boolean isServing() {
       return phase == Phase.SERVING;

@@ -118,7 +118,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   /** Begins or ends copying, as the last record says. No merge outlasts that. */
   void takeUpRole() {
     Lineage lineage = tail.staged().lineage();
-    if (lineage.follows() != follows) {
+    if (lineage.follows() != follows || lineage.copies() != (copier != null)) {
       follows = lineage.follows();
       copier().ifPresent(Copier::close);
       copier = lineage.copies() ? newCopier() : null;
