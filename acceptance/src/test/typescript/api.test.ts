@@ -178,6 +178,35 @@ test("synonyms change at one snapshot", async () => {
   assert.equal(await hits({ at: before.snapshot }), 0);
 });
 
+test("a shop stores its own ranking", async () => {
+  const file = ["tree", "num_tree_per_iteration=1", "max_feature_idx=0", "Tree=0", "split_feature=0",
+    "threshold=12", "decision_type=2", "left_child=-1", "right_child=-2", "leaf_value=7 3", "end of trees"];
+  const model = { params: { query: { name: "cheap" }, header: newKey() }, headers: { "Content-Type": "text/plain" } };
+  await ok(api.PUT("/v1/config/models", { ...model, body: file.join("\n"), bodySerializer: (text) => text }));
+  const before = await ok(api.GET("/v1/config/ranking", { params: { query: fresh } }));
+  assert.equal(before.models?.cheap?.features, 1);
+  const body = {
+    presets: { b: { preset: "shopper", score: "params.k * models.cheap(0)", params: { k: 1 }, scores: true } },
+    rules: { sale: { contains: "kettles", pinned: [{ id: 499, position: 2 }] } },
+    if_since: before.since,
+  };
+  const { token } = await ok(api.PATCH("/v1/config/ranking", { body }));
+  const search: Schemas["SearchRequest"] = {
+    q: "kettle",
+    preset: "b",
+    params: { k: 2 },
+    boosts: [{ field: "brand", values: { Acme: 5 }, candidates: 3 }],
+    candidates: [{ sort: "price:desc", positions: [3] }],
+    spread: { field: "seller", max: 3 },
+    limit: 4,
+    token,
+  };
+  const page = await ok(api.POST("/v1/search", { body: search }));
+  assert.deepEqual(page.scores?.map((each) => each?.score), [14, undefined, undefined, 14]);
+  assert.equal(page.hits[1]?.id, "499");
+  await ok(api.PATCH("/v1/config/ranking", { params: { header: newKey() }, body: { rules: { sale: null } } }));
+});
+
 test("a backup's files are read", async () => {
   const { id, files, listings } = await ok(api.POST("/v1/backup"));
   assert.equal(listings, 1500);

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,7 @@ import tessera.cluster.secrets.SecretsFile;
 import tessera.store.id.Token;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
+import tessera.verify.random.RandomRankings;
 import tessera.verify.random.RandomRequests;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -102,7 +104,21 @@ class BrowserKeysIT {
         {"put": {"id": "zip", "title": "Zipper", "stock": 0}}
         {"put": {"id": "sold", "title": "Zither", "stock": 0}}""");
     var requests = new RandomRequests(2, IDS);
-    List<ObjectNode> searches = Stream.generate(requests::page).limit(400).toList();
+    var rankings = new RandomRankings(new SplittableRandom(3), IDS);
+    ObjectNode stored = rankings.stored();
+    stored.withObjectProperty("presets").putObject("hidden").put("score", "stock");
+    stored.withObjectProperty("presets").putObject("open").put("score", "price");
+    stored.remove("rules");
+    assertThat(admin.setRanking(stored.toString()).isOk()).isTrue();
+    assertThat(web.search(Testbed.fresh().put("preset", "open").toString()).isOk()).isTrue();
+    assertThat(web.search(Testbed.fresh().put("preset", "hidden").toString()).text())
+        .contains("not one of the key's");
+    assertThat(web.ranking().code()).isEqualTo("forbidden");
+    List<ObjectNode> searches =
+        Stream.concat(
+                Stream.generate(requests::page).limit(400),
+                Stream.generate(requests::page).map(rankings::vary).limit(150))
+            .toList();
     assertThat(
             web.search(
                     Testbed.fresh().put("q", "zi").put("prefix", true).put("suggest", 5).toString())

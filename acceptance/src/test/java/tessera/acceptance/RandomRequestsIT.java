@@ -12,6 +12,7 @@ import tessera.verify.history.SentBatch;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
 import tessera.verify.random.RandomLeniency;
+import tessera.verify.random.RandomRankings;
 import tessera.verify.random.RandomRequests;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -20,12 +21,15 @@ class RandomRequestsIT extends InBothLayouts {
   private static final int IDS = 300;
   private static final int ROUNDS = 150;
   private static final int ROUNDS_PER_THESAURUS = 20;
+  private static final int ROUNDS_WITH_RANKINGS = 50;
+  private static final int ROUNDS_PER_RANKING = 10;
 
   private final RandomBatches batches = new RandomBatches(1, IDS);
   private final RandomBatches dependent =
       new RandomBatches(4, IDS).withDependentLines(0.7, true, _ -> true);
   private final RandomRequests requests = new RandomRequests(2, IDS);
   private final RandomLeniency leniency = new RandomLeniency(new SplittableRandom(3));
+  private final RandomRankings rankings = new RandomRankings(new SplittableRandom(5), IDS);
 
   @Override
   int replicas() {
@@ -41,6 +45,10 @@ class RandomRequestsIT extends InBothLayouts {
       if (round % ROUNDS_PER_THESAURUS == ROUNDS_PER_THESAURUS - 1) {
         driver.setSynonyms(leniency.synonyms());
       }
+      boolean hasOwnRanking = round >= ROUNDS - ROUNDS_WITH_RANKINGS;
+      if (hasOwnRanking && round % ROUNDS_PER_RANKING == 0) {
+        driver.setRanking(rankings.stored());
+      }
       // It may be refused for what the listings hold, and the checker judges that too.
       driver.write(anyOf(nodes), SentBatch.of("dependent-" + round, dependent.batch(3)));
       String token = write(driver, "key-" + round).token();
@@ -51,6 +59,9 @@ class RandomRequestsIT extends InBothLayouts {
       assertThat(driver.export(anyOf(nodes), export, Driver.Pace.FLAT_OUT).isDone()).isTrue();
       for (int i = 0; i < 5; i++) {
         turnPages(driver, requests.pageOfSomeFields().setAll(terms), i == 0);
+      }
+      for (int i = 0; hasOwnRanking && i < 3; i++) {
+        turnPages(driver, rankings.vary(requests.page()).setAll(terms), i == 0);
       }
     }
     bed.assertPromisesKept();

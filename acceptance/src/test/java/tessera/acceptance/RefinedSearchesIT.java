@@ -29,6 +29,28 @@ class RefinedSearchesIT extends InBothLayouts {
       nowhere,Candle,b,Home/Light,2,2026-01-01T00:00:00Z,0,
       """;
 
+  /** LightGBM's, for one tree that favours what costs over 30. */
+  private static final String MODEL =
+      """
+      tree
+      num_tree_per_iteration=1
+      max_feature_idx=0
+      Tree=0
+      split_feature=0
+      threshold=30
+      decision_type=2
+      left_child=-1
+      right_child=-2
+      leaf_value=0 1
+      end of trees
+      """;
+
+  private static final String STORED =
+      """
+      {"presets": {"b": {"score": "models.dear(price)"}},
+       "rules": {"gift": {"q": "Lamps", "pinned": ["nowhere"]}}}
+      """;
+
   @Test
   void aShopSaysItsSearches(@TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
     try (Tessera tessera = Tessera.connect(bed.addresses())) {
@@ -85,7 +107,31 @@ class RefinedSearchesIT extends InBothLayouts {
       assertThat(profiled.json().at("/profile/counts/faceted").intValue()).isEqualTo(3);
       assertThat(profiled.json().at("/profile/micros/wait").longValue() > 0)
           .isEqualTo(partitions > 1);
+
+      rankItsOwnWay(tessera, lamps, directory, to);
     }
+  }
+
+  private static void rankItsOwnWay(Tessera tessera, Query lamps, Path directory, String to)
+      throws Exception {
+    Query dear = lamps.score("params.k * price").param("k", 2).withScores();
+    assertThat(tessera.search(dear).scores().getFirst()).containsEntry("score", 180.0);
+    assertThat(ids(tessera, lamps.byRelevance().window(1).boost("seller", Map.of("b", 500), 5)))
+        .containsExactly("lima", "berlin", "potsdam");
+    assertThat(ids(tessera, lamps.spread("seller", 1).pinAt("nowhere", 4)))
+        .containsExactly("berlin", "potsdam", "lima", "nowhere");
+    assertThat(ids(tessera, lamps.spread("seller", 1)))
+        .containsExactly("berlin", "lima", "potsdam");
+    assertThat(ids(tessera, dear.promote(Filter.where("seller", "a"), "price:asc", List.of(2))))
+        .containsExactly("potsdam", "berlin", "lima");
+
+    Launcher.tessera(
+        0, "ranking", "model", "dear", Files.writeString(directory.resolve("model"), MODEL), to);
+    Launcher.tessera(0, "ranking", "set", Files.writeString(directory.resolve("set"), STORED), to);
+    assertThat(ids(tessera, lamps.preset("b")))
+        .containsExactly("nowhere", "potsdam", "lima", "berlin");
+    assertThat(ids(tessera, lamps.preset("b").withoutRules())).startsWith("potsdam");
+    assertThat(Launcher.tessera(0, "ranking", "show", to)).contains("models.dear(price)");
   }
 
   private static List<String> ids(Tessera tessera, Query query) {

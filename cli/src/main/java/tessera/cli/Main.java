@@ -48,6 +48,7 @@ import tessera.cluster.net.RememberingResolverProvider;
       SchemaCommand.class,
       ReindexCommand.class,
       SynonymsCommand.class,
+      RankingCommand.class,
       HandoverCommand.class,
       PromoteCommand.class,
       RemoveCommand.class,

@@ -3,6 +3,7 @@ package tessera.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -208,6 +209,23 @@ public final class NodeClient implements AutoCloseable {
   /** Replaces the synonyms. The JSON has {@code synonyms}, and perhaps {@code if_since}. */
   public Reply setSynonyms(String json) throws IOException {
     return send("PUT", "/v1/config/synonyms", json);
+  }
+
+  /** The presets, models and rules in the node's newest snapshot. */
+  public Reply ranking() throws IOException {
+    return send("GET", "/v1/config/ranking", "");
+  }
+
+  /**
+   * Sets or removes those that the JSON's {@code presets}, {@code models} and {@code rules} name.
+   */
+  public Reply setRanking(String json) throws IOException {
+    return call(Request.json("PATCH", "/v1/config/ranking", json).withNewKey());
+  }
+
+  /** Stores a model, given the text of the file that LightGBM or XGBoost saved. */
+  public Reply setModel(String name, String file) throws IOException {
+    return send("PUT", "/v1/config/models?name=" + URLEncoder.encode(name, UTF_8), file);
   }
 
   /** Gives up the fields that are being added, and any re-index. */

@@ -81,6 +81,16 @@ public final class Query {
     return with("in", List.of(fields));
   }
 
+  /** Takes the members of a preset that the cluster stores, unless this query gives them. */
+  public Query preset(String name) {
+    return with("preset", name);
+  }
+
+  /** Has the cluster's stored rules add nothing. */
+  public Query withoutRules() {
+    return with("rules", false);
+  }
+
   /** Lets the last word be the start of a word, as it is while a shopper types. */
   public Query prefix() {
     return with("prefix", true);
@@ -157,6 +167,40 @@ public final class Query {
         "candidates", List.of(Reply.JSON.createObjectNode().put("sort", sort).put("limit", limit)));
   }
 
+  /** Puts the first matches in an order that pass a filter at these positions, from 1. */
+  public Query promote(Filter filter, String sort, List<Integer> positions) {
+    return withMore(
+        "candidates",
+        List.of(new TreeMap<>(Map.of("filter", filter, "sort", sort, "positions", positions))));
+  }
+
+  /**
+   * Adds to a listing's score the greatest points of its keywords in a field.
+   *
+   * @param candidates so many of the matches that gain are scored even beyond the window; may be 0
+   */
+  public Query boost(String field, Map<String, Integer> pointsByValue, int candidates) {
+    ObjectNode boost = Reply.JSON.createObjectNode().put("field", field);
+    boost.set("values", Reply.JSON.valueToTree(new TreeMap<>(pointsByValue)));
+    return withMore(
+        "boosts", List.of(candidates > 0 ? boost.put("candidates", candidates) : boost));
+  }
+
+  /** Orders the best matches by a formula, such as {@code relevance * log(2 + sold)}. */
+  public Query score(String formula) {
+    return once("score", formula);
+  }
+
+  /** Gives a formula's {@code params.NAME} a number, a boolean or a time. */
+  public Query param(String name, Object value) {
+    return with("params", entriesOf("params").set(name, Reply.JSON.valueToTree(value)));
+  }
+
+  /** Keeps a page to so many hits with one value of a field, while there are others. */
+  public Query spread(String field, int max) {
+    return once("spread", Reply.JSON.createObjectNode().put("field", field).put("max", max));
+  }
+
   /**
    * Counts the listings with these ids as matches if they pass the filters, and adds to their
    * scores.
@@ -194,6 +238,12 @@ public final class Query {
   /** Puts these listings first, after those of earlier calls, if they pass the filters. */
   public Query pin(String... ids) {
     return withMore("pinned", List.of(ids));
+  }
+
+  /** Puts a listing at a position, from 1, if it passes the filters. */
+  public Query pinAt(String id, int position) {
+    return withMore(
+        "pinned", List.of(Reply.JSON.createObjectNode().put("id", id).put("position", position)));
   }
 
   /** Asks for {@link Page#highlight} of searched fields. */

@@ -38,9 +38,13 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     var request = new Request(method, target, Map.of(CONTENT_TYPE, "application/json"), utf8(json));
     if (method.equals("PUT") || method.equals("DELETE")) {
       // A proxy may repeat these.
-      request = request.with(KEY, UUID.randomUUID().toString());
+      request = request.withNewKey();
     }
     return json.isEmpty() ? request.safeBehindProxies("bodies") : request;
+  }
+
+  Request withNewKey() {
+    return with(KEY, UUID.randomUUID().toString());
   }
 
   static Request listing(String id, Map<String, ?> parameters) {

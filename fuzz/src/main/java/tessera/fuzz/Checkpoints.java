@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tessera.index.io.CorruptDataException;
+import tessera.index.ranking.Ranking;
 import tessera.index.text.Synonyms;
 import tessera.index.updates.PatchSet;
 import tessera.store.changes.ChangeHistory;
@@ -99,6 +100,7 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   Shop.SCHEMA,
                   null,
                   Synonyms.NONE,
+                  Ranking.NONE,
                   LogPosition.START),
               new IndexState(
                   List.of(segment.delete(new int[] {1, 7}).patch(PatchSets.sound())),

@@ -3,16 +3,21 @@ package tessera.server;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.time.Duration;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.ranking.EntryKind;
+import tessera.index.ranking.ModelFiles;
 import tessera.index.text.Synonyms;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
+import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.server.read.ConfigHandler;
 import tessera.server.vector.CodebookKeeper;
@@ -22,12 +27,23 @@ import tessera.store.config.VersionFloor;
 import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Passes operators' changes of the configuration to the service. */
 final class ConfigChangeHandler {
   private static final long MIN_MILLIS = Limits.SHORTEST.toMillis();
   private static final long MAX_MILLIS = Limits.LONGEST.toMillis();
   private static final long MAX_PINNED_BYTES = 1L << 60;
+
+  /** The seq that must have made the last change, and the token of the read that gave it. */
+  private record IfSince(@Nullable Long seq, Optional<Token> readAt) {
+    static IfSince take(Arguments arguments) {
+      OptionalLong seq = arguments.takeNumber("if_since", Long.MAX_VALUE);
+      return new IfSince(
+          seq.isPresent() ? seq.getAsLong() : null,
+          Optional.ofNullable(arguments.takeText("token")).map(Token::parse));
+    }
+  }
 
   private final Service service;
   private final ConfigHandler configs;
@@ -75,8 +91,7 @@ final class ConfigChangeHandler {
 
   void setSynonyms(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
-    OptionalLong ifSince = arguments.takeNumber("if_since", Long.MAX_VALUE);
-    Optional<Token> readAt = Optional.ofNullable(arguments.takeText("token")).map(Token::parse);
+    IfSince condition = IfSince.take(arguments);
     JsonNode rules = arguments.rest().path("synonyms");
     arguments.rest().remove("synonyms");
     arguments.refuseRest();
@@ -85,16 +100,64 @@ final class ConfigChangeHandler {
     } catch (Refusal refusal) {
       throw refusal.at("synonyms");
     }
-    if (ifSince.isEmpty()) {
+    submitIf(exchange, condition, new ConfigChange.SetSynonyms(rules.toString(), condition.seq));
+  }
+
+  void setRanking(Exchange exchange) {
+    Arguments arguments = Arguments.of(exchange);
+    IfSince condition = IfSince.take(arguments);
+    NavigableMap<String, String> changes = EntryKind.takeChanges(arguments.rest());
+    arguments.refuseRest();
+    if (changes.isEmpty()) {
+      throw INVALID_REQUEST.because("body: needs some presets, models or rules");
+    }
+    submitIf(exchange, condition, new ConfigChange.SetRanking(changes, condition.seq));
+  }
+
+  /** The body is a library's file, which may take too long to read on an event loop. */
+  void setModel(Exchange exchange) {
+    Arguments arguments = Arguments.ofQuery(exchange);
+    IfSince condition = IfSince.take(arguments);
+    String name = arguments.takeText("name");
+    arguments.refuseRest();
+    if (name == null) {
+      throw INVALID_REQUEST.because("name: is required");
+    }
+    byte[] file = exchange.body();
+    var _ =
+        CompletableFuture.supplyAsync(() -> modelChange(name, file))
+            .thenAcceptAsync(
+                changes ->
+                    submitIf(
+                        exchange, condition, new ConfigChange.SetRanking(changes, condition.seq)),
+                exchange::onLoop)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    exchange.onLoop(() -> exchange.respond(Problem.of(failure).toResponse()));
+                  }
+                });
+  }
+
+  private static NavigableMap<String, String> modelChange(String name, byte[] file) {
+    ObjectNode request = Json.MAPPER.createObjectNode();
+    try {
+      request.putObject("models").set(name, ModelFiles.read(file));
+    } catch (Refusal refusal) {
+      throw refusal.at("body");
+    }
+    return EntryKind.takeChanges(request);
+  }
+
+  /** A change that was held up must not undo a later one, so it needs a condition or a key. */
+  private void submitIf(Exchange exchange, IfSince condition, ConfigChange change) {
+    if (condition.seq == null) {
       IdempotencyKeyHeader.require(exchange, ", or give if_since the since that a GET returns");
     }
-    var change =
-        new ConfigChange.SetSynonyms(
-            rules.toString(), ifSince.isPresent() ? ifSince.getAsLong() : null);
-    if (ifSince.orElse(0) == 0) {
+    if (condition.seq == null || condition.seq == 0) {
       submit(exchange, change);
     } else {
-      configs.ifOwnSeq(exchange, ifSince.getAsLong(), readAt, () -> submit(exchange, change));
+      configs.ifOwnSeq(exchange, condition.seq, condition.readAt, () -> submit(exchange, change));
     }
   }
 

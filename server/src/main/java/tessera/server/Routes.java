@@ -139,6 +139,9 @@ final class Routes implements Application {
         previous.orGet("/v1/config", _ -> Map.of(), configs::get));
     add(SEARCH, "GET", "/v1/config/synonyms", "synonyms", configs::synonyms);
     add(ADMIN, "PUT", "/v1/config/synonyms", "set_synonyms", changes::setSynonyms);
+    add(ADMIN, "GET", "/v1/config/ranking", "ranking", configs::ranking);
+    add(ADMIN, "PATCH", "/v1/config/ranking", "set_ranking", changes::setRanking);
+    add(ADMIN, "PUT", "/v1/config/models", "set_model", MAX_BATCH_BYTES, changes::setModel);
     add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);
     add(ADMIN, "PATCH", "/v1/config/schema", "add_fields", changes::addFields);
     add(ADMIN, "DELETE", "/v1/config/adding", "cancel_fields", changes::cancelFields);

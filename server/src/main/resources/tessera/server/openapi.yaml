@@ -48,7 +48,7 @@ paths:
       parameters:
         - {name: q, in: query, schema: {type: string}}
         - {name: in, in: query, description: Names with commas between., schema: {type: string}}
-        - {name: preset, in: query, schema: {type: string, enum: [shopper]}}
+        - {name: preset, in: query, schema: {type: string}}
         - {name: prefix, in: query, schema: {type: boolean}}
         - {name: typos, in: query, schema: {type: boolean}}
         - {name: match, in: query, schema: {type: string, enum: [all, most]}}
@@ -66,6 +66,10 @@ paths:
         - {name: candidates, in: query, description: As JSON., schema: {type: string}}
         - {name: also, in: query, description: As JSON., schema: {type: string}}
         - {name: similar, in: query, description: As JSON., schema: {type: string}}
+        - {name: score, in: query, schema: {type: string}}
+        - {name: params, in: query, description: As JSON., schema: {type: string}}
+        - {name: spread, in: query, description: As JSON., schema: {type: string}}
+        - {name: rules, in: query, schema: {type: boolean}}
         - {name: scores, in: query, schema: {type: boolean}}
         - {name: pinned, in: query, explode: false, schema: {type: array, items: {type: string}}}
         - {name: highlight, in: query, explode: false, schema: {type: array, items: {type: string}}}
@@ -410,6 +414,73 @@ paths:
                 token:
                   type: string
                   description: The token of the read that gave `if_since`. A restored or founded cluster needs it.
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/config/ranking:
+    get:
+      operationId: getRanking
+      tags: [configuration]
+      summary: Read a snapshot's presets, models and rules
+      parameters:
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: All of them, and the seq that last changed any.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Ranking"
+                  - type: object
+                    required: [snapshot, token, since]
+                    properties:
+                      snapshot: {$ref: "#/components/schemas/Seq"}
+                      token: {$ref: "#/components/schemas/Token"}
+                      since: {$ref: "#/components/schemas/Seq"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: setRanking
+      tags: [configuration]
+      summary: Set or remove some presets, models and rules, at one snapshot on every node
+      description: Needs an `Idempotency-Key` or `if_since`.
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Ranking"
+                - type: object
+                  properties:
+                    if_since: {type: integer, format: int64, description: Refuse unless this seq made the last change.}
+                    token: {type: string, description: The token of the read that gave `if_since`. A restored or founded cluster needs it.}
+      responses:
+        "200": {$ref: "#/components/responses/Reconfigured"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/config/models:
+    put:
+      operationId: setModel
+      tags: [configuration]
+      summary: Store a tree model from its library's file
+      description: Needs an `Idempotency-Key` or `if_since`, which is that of `/v1/config/ranking`.
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: if_since, in: query, schema: {type: integer, format: int64}}
+        - {name: token, in: query, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            schema: {type: string, description: "What `save_model` wrote: LightGBM's text, or XGBoost's JSON."}
       responses:
         "200": {$ref: "#/components/responses/Reconfigured"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1160,9 +1231,8 @@ components:
           properties:
             preset:
               type: string
-              enum: [shopper]
               description: >-
-                Stands for `"match": "most", "typos": true, "sort": "relevance"`. A member that is given
+                A stored preset's name, or `shopper`, which stands for `"match": "most", "typos": true, "sort": "relevance"`. A member that is given
                 overrides it. `q` may then have `"a phrase"` and `-unwanted` words.
             sort:
               description: >-
@@ -1180,14 +1250,27 @@ components:
             boosts: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Boost"}}
             candidates:
               type: array
-              maxItems: 4
+              maxItems: 8
               description: Further matches that `relevance` scores. The limits may add up to 1,000.
-              items:
-                type: object
-                properties:
-                  sort: {oneOf: [{type: string}, {type: array, items: {type: string}}]}
-                  filter: {$ref: "#/components/schemas/Conditions"}
-                  limit: {type: integer, minimum: 1, maximum: 1000, description: "Default: 100."}
+              items: {$ref: "#/components/schemas/Candidates"}
+            score:
+              type: string
+              maxLength: 4000
+              description: A formula of a score's parts, numeric fields, `params` and stored models. The sort is then `relevance` by default.
+            params:
+              type: object
+              description: What a formula calls `params.NAME`. A string is an RFC 3339 time.
+              additionalProperties: {type: [number, boolean, string]}
+            rules: {type: boolean, description: "Apply the stored rules. Default: true."}
+            spread:
+              type: object
+              description: No more than `max` in each `per` hits share a value of `field`, while the first `depth` hits have others.
+              required: [field, max]
+              properties:
+                field: {type: string}
+                max: {type: integer, minimum: 1, maximum: 1000}
+                per: {type: integer, minimum: 1, maximum: 1000, description: "Default: `limit`."}
+                depth: {type: integer, minimum: 1, maximum: 1000, description: "Default: 200."}
             also:
               type: array
               maxItems: 1000
@@ -1212,8 +1295,8 @@ components:
                 effort: {oneOf: [{type: integer, minimum: 1, maximum: 1000000}, {const: all}], description: How many entries are scanned to find them.}
             scores: {type: boolean, description: "With `relevance`, give each hit's score and its parts."}
             pinned:
-              $ref: "#/components/schemas/Ids"
-              description: Up to 100 listings that come first if they pass the filters, whatever `q` is.
+              $ref: "#/components/schemas/Pins"
+              description: Up to 100 listings that come first, or at their positions, if they pass the filters, whatever `q` is.
             highlight: {type: array, items: {type: string}, description: Searched fields in which to mark the words.}
             suggest: {type: integer, minimum: 0, maximum: 20, description: "Give `corrected`, and up to so many `suggestions`."}
             explain:
@@ -1257,20 +1340,81 @@ components:
         rank: {$ref: "#/components/schemas/Weight"}
     Boost:
       type: object
-      description: It has `filter`, or is a ramp with `field`, `from` and `to`.
-      required: [points]
+      description: It has `filter` and `points`, or `field` and `values`, or is a ramp with `field`, `from`, `to` and `points`.
       properties:
+        values:
+          type: object
+          description: Points by keyword. A listing gets the greatest of its own.
+          additionalProperties: {type: integer, minimum: -1000, maximum: 1000}
+        candidates: {type: integer, minimum: 1, maximum: 1000, description: So many of its own matches are scored even beyond the window.}
         field: {type: string}
         from: {$ref: "#/components/schemas/Value"}
         to: {$ref: "#/components/schemas/Value"}
         filter: {$ref: "#/components/schemas/Conditions"}
         points: {type: integer, minimum: -1000, maximum: 1000}
+    Position: {type: integer, minimum: 1, maximum: 1000, description: "Among the hits of all pages, from 1."}
+    Pins:
+      type: array
+      maxItems: 100
+      items:
+        oneOf:
+          - {type: [string, integer]}
+          - type: object
+            required: [id]
+            properties:
+              id: {type: [string, integer]}
+              position: {$ref: "#/components/schemas/Position"}
+    Candidates:
+      type: object
+      properties:
+        sort: {oneOf: [{type: string}, {type: array, items: {type: string}}]}
+        filter: {$ref: "#/components/schemas/Conditions"}
+        limit: {type: integer, minimum: 1, maximum: 1000, description: "Default: 100, or three for each position."}
+        positions:
+          type: array
+          minItems: 1
+          maxItems: 50
+          description: Its first matches take these, and it adds none to the window.
+          items: {$ref: "#/components/schemas/Position"}
+    Ranking:
+      type: object
+      description: Each is by its name. In a change, null removes one.
+      properties:
+        presets:
+          type: object
+          additionalProperties: {oneOf: [{$ref: "#/components/schemas/Search"}, {type: "null"}]}
+        models:
+          type: object
+          additionalProperties:
+            type: [object, "null"]
+            required: [features, base, trees]
+            properties:
+              features: {type: integer, minimum: 1, maximum: 200}
+              base: {type: number}
+              trees:
+                type: array
+                description: >-
+                  A tree lists each split before its left subtree and then its right. A leaf is a number. A split is a
+                  feature's index, the greatest value that goes left, and whether a missing one does.
+                items: {type: array, items: {type: [number, array], items: {type: [number, boolean]}}}
+        rules:
+          type: object
+          additionalProperties:
+            type: [object, "null"]
+            properties:
+              q: {type: [string, array], items: {type: string}, description: It applies to a search for just these words.}
+              contains: {type: [string, array], items: {type: string}, description: It applies to a search that has this phrase.}
+              pinned: {$ref: "#/components/schemas/Pins"}
+              filter: {$ref: "#/components/schemas/Conditions"}
+              boosts: {type: array, items: {$ref: "#/components/schemas/Boost"}}
+              candidates: {type: array, items: {$ref: "#/components/schemas/Candidates"}}
     Score:
       type: [object, "null"]
       description: Null for a hit that is pinned or beyond the window. The parts are from 0 to 1.
       required: [score, words, headline, whole_word, exact_form, adjacent, title_share, rank, boosts]
       properties:
-        score: {type: number, description: "Each part times its weight, and `boosts`."}
+        score: {type: number, description: "What the formula gives, or without one `relevance`."}
+        relevance: {type: number, description: "With a formula: each part times its weight, and `boosts`."}
         words: {type: number}
         headline: {type: number}
         whole_word: {type: number}

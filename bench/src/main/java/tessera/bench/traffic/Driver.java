@@ -140,12 +140,21 @@ public final class Driver implements AutoCloseable {
 
   /** A try that timed out may still arrive after the next change, which its condition stops. */
   public void setSynonyms(JsonNode rules) throws InterruptedException {
-    String target = "/v1/config/synonyms";
-    ObjectNode change = Json.object().set("synonyms", rules);
+    long since = reconfigure("PUT", "/v1/config/synonyms", Json.object().set("synonyms", rules));
+    history.add(new History.SynonymChange(since, rules));
+  }
+
+  /** The same for presets, models and rules, which must replace all that there are. */
+  public void setRanking(ObjectNode stored) throws InterruptedException {
+    long since = reconfigure("PATCH", "/v1/config/ranking", stored.deepCopy());
+    history.add(new History.RankingChange(since, stored));
+  }
+
+  private long reconfigure(String method, String target, ObjectNode change)
+      throws InterruptedException {
     change.set("if_since", insist("GET", target + "?fresh=true", "").path("since"));
-    String token = insist("PUT", target, change.toString()).path("token").stringValue();
-    JsonNode after = insist("GET", target + "?token=" + token, "");
-    history.add(new History.SynonymChange(after.path("since").longValue(), rules));
+    String token = insist(method, target, change.toString()).path("token").stringValue();
+    return insist("GET", target + "?token=" + token, "").path("since").longValue();
   }
 
   /** As {@link #commit(SentBatch)}, for a request that is safe to repeat. It is not recorded. */

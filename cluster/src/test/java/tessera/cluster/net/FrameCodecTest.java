@@ -11,7 +11,10 @@ import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -122,6 +125,10 @@ class FrameCodecTest {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
       Type element = list.getActualTypeArguments()[0];
       return Stream.generate(() -> arbitrary(element)).limit(random.nextInt(3)).toList();
+    }
+    if (type instanceof ParameterizedType map && map.getRawType() == NavigableMap.class) {
+      Type[] types = map.getActualTypeArguments();
+      return new TreeMap<>(Map.of(arbitrary(types[0]), arbitrary(types[1])));
     }
     Class<?> kind = (Class<?>) type;
     if (kind == GroupId.class) {

@@ -62,7 +62,7 @@ public final class SegmentWarmer {
       answer.clear();
       searcher.leaveDeferred(new DeferredHits());
       try {
-        SearchRequest request = SearchRequest.parse(SearchJson.read(body), index.schema());
+        SearchRequest request = SearchRequest.parse(SearchJson.read(body), index);
         var _ = searcher.search(alone, request, null, context, answer);
         count++;
       } catch (Refusal | CancellationException dropped) {

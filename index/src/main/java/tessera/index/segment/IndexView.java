@@ -3,6 +3,7 @@ package tessera.index.segment;
 import java.util.List;
 import java.util.function.Function;
 import tessera.index.io.CheckedBytes;
+import tessera.index.ranking.Ranking;
 import tessera.index.schema.Schema;
 import tessera.index.text.Synonyms;
 
@@ -17,11 +18,12 @@ public record IndexView(
     Schema schema,
     List<LiveSegment> segments,
     Synonyms synonyms,
+    Ranking ranking,
     SegmentCache cache,
     boolean countsWithinFilters) {
   public IndexView(
       Schema schema, List<LiveSegment> segments, Synonyms synonyms, SegmentCache cache) {
-    this(schema, segments, synonyms, cache, false);
+    this(schema, segments, synonyms, Ranking.NONE, cache, false);
   }
 
   public IndexView(Schema schema, List<LiveSegment> segments, Synonyms synonyms) {
@@ -34,7 +36,7 @@ public record IndexView(
 
   /** The same snapshot, through other readers of its segments. */
   public IndexView with(List<LiveSegment> readers) {
-    return new IndexView(schema, readers, synonyms, cache, countsWithinFilters);
+    return new IndexView(schema, readers, synonyms, ranking, cache, countsWithinFilters);
   }
 
   /** False if a search may have to wait for the disk before it has found its hits. */

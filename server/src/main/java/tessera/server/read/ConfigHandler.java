@@ -12,6 +12,7 @@ import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.ranking.EntryKind;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
@@ -20,6 +21,7 @@ import tessera.store.config.ConfigChange;
 import tessera.store.config.ConfigChange.SetLimits;
 import tessera.store.config.Limits;
 import tessera.store.config.PendingLag;
+import tessera.store.config.StoredRanking;
 import tessera.store.config.SynonymRules;
 import tessera.store.config.VersionFloor;
 import tessera.store.id.Token;
@@ -64,6 +66,19 @@ public final class ConfigHandler {
                   SynonymRules rules = read.config().synonyms();
                   json.put("since", rules.since())
                       .putRawValue("synonyms", new RawValue(rules.json()));
+                }));
+  }
+
+  public void ranking(Exchange exchange) {
+    pin(
+        exchange,
+        UnaryOperator.identity(),
+        read ->
+            answer(
+                read,
+                json -> {
+                  StoredRanking stored = read.config().storedRanking();
+                  EntryKind.describe(stored.entries(), json.put("since", stored.since()));
                 }));
   }
 

@@ -13,6 +13,7 @@ import tessera.index.Refusal;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.Scopes;
+import tessera.index.search.request.ScoreFormula;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -44,6 +45,13 @@ final class KeyRestriction {
           "buckets",
           "ignore_own_filter",
           "points",
+          "params",
+          "rules",
+          "values",
+          "positions",
+          "max",
+          "per",
+          "depth",
           "from",
           "to");
 
@@ -106,8 +114,11 @@ final class KeyRestriction {
       case "in" -> checkEach(value, this::requireVisible);
       case "scope", "filter", "exclude" -> checkFilter(value);
       case "fields" -> checkEach(value, this::requireVisible);
-      case "field", "facets", "distinct", "highlight", "boosts", "candidates" ->
+      case "field", "facets", "distinct", "highlight", "boosts", "candidates", "spread" ->
           checkEach(value, this::checkFieldOrAttribute);
+      case "score" ->
+          checkEach(
+              value, text -> ScoreFormula.fieldsIn(text).forEach(this::checkFieldOrAttribute));
       case "similar" -> checkEach(value.path("field"), this::requireVisible);
       case "sort" -> checkEach(value, this::checkSortKey);
       default -> throw INVALID_REQUEST.because("is no member that a key with fields may send");

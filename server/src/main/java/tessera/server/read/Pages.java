@@ -53,7 +53,7 @@ final class Pages implements ReadWork, GatheredWork {
       implements Page {
     static Hits of(Search search, IndexView view, PinnedRead read) {
       long startNanos = search.isProfiled() ? System.nanoTime() : 0;
-      SearchRequest request = SearchRequest.parse(search.members(), view.schema());
+      SearchRequest request = SearchRequest.parse(search.members(), view);
       RecentSearches.of(view).note(request, search.members());
       if (search.members().has("q")) {
         // Such searches are heavy until then, also on a node that only gathers them.

@@ -1,6 +1,7 @@
 package tessera.server.read;
 
 import org.jspecify.annotations.Nullable;
+import tessera.index.ranking.Ranking;
 import tessera.server.http.Arguments;
 import tools.jackson.databind.JsonNode;
 
@@ -12,5 +13,12 @@ record Search(@Nullable Cursor cursor, boolean newest, boolean isProfiled, JsonN
         arguments.takeFlag("newest"),
         arguments.takeFlag("profile"),
         arguments.rest());
+  }
+
+  /** With what its stored preset and the rules add. */
+  @SuppressWarnings("ReferenceEquality")
+  Search speltOut(Ranking ranking) {
+    JsonNode full = ranking.spellOut(members);
+    return full == members ? this : new Search(cursor, newest, isProfiled, full);
   }
 }

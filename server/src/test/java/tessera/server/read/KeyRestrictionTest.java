@@ -41,12 +41,29 @@ class KeyRestrictionTest {
         "{'boosts':[{'field':'stock','from':0,'to':9,'points':1}]}",
         "{'candidates':[{'sort':'stock:asc'}]}",
         "{'similar':{'field':'look','id':'a'}}",
+        "{'score':'price + log(stock)'}",
+        "{'score':'exists(`stock`)'}",
+        "{'score':'models.m(price, if(0, stock, 1))'}",
+        "{'score':'`rank`'}",
+        "{'boosts':[{'field':'seller','values':{'a':1}}]}",
+        "{'spread':{'field':'seller','max':1}}",
+        "{'candidates':[{'filter':{'stock':1},'positions':[1]}]}",
         "{'a_later_member':1}"
       })
   void whatReadsAnotherFieldIsRefused(String search) {
     assertThatThrownBy(() -> restricted(search, "title", "price", "popularity"))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("key");
+  }
+
+  @Test
+  void aRankingMayUseTheKeysFields() {
+    String search =
+        "{'score':'relevance * rank - params.stock * price','params':{'stock':1},'rules':false,"
+            + "'boosts':[{'field':'brand','values':{'stock':1},'candidates':2}],"
+            + "'spread':{'field':'brand','max':1,'per':5,'depth':9},"
+            + "'candidates':[{'positions':[1]}],'pinned':[{'id':'a','position':2}]}";
+    assertThat(parsed(restricted(search, "brand", "price", "popularity")).composition).isPresent();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tessera.store.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import tessera.index.schema.Schema;
  * @param skippedSecondRelease whether the log rose from its first format straight past the second.
  *     Earlier releases leave it out.
  * @param pendingLag a lower lag limit, which will replace the one in force
+ * @param ranking null until any has been stored
  */
 public record Config(
     String schema,
@@ -26,7 +28,8 @@ public record Config(
     Limits limits,
     Formats formats,
     @Nullable Boolean skippedSecondRelease,
-    @Nullable PendingLag pendingLag) {
+    @Nullable PendingLag pendingLag,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredRanking ranking) {
   public Config {
     skippedSecondRelease = Boolean.TRUE.equals(skippedSecondRelease) ? true : null;
   }
@@ -41,19 +44,29 @@ public record Config(
         limits,
         Formats.Range.THIS_RELEASE.newest(),
         null,
+        null,
         null);
   }
 
   public Config withFormats(Formats next) {
     return new Config(
-        schema, schemaSince, nextSchema, synonyms, limits, next, skippedSecondRelease, pendingLag);
+        schema,
+        schemaSince,
+        nextSchema,
+        synonyms,
+        limits,
+        next,
+        skippedSecondRelease,
+        pendingLag,
+        ranking);
   }
 
   /** Not every rise takes a seq, so it must leave {@link #isFromFirstRelease} as it is. */
   public Config raisedTo(Formats common) {
     Formats next = formats.max(common);
     boolean skipped = isFromFirstRelease() && next.log() > Formats.SECOND_LOG;
-    return new Config(schema, schemaSince, nextSchema, synonyms, limits, next, skipped, pendingLag);
+    return new Config(
+        schema, schemaSince, nextSchema, synonyms, limits, next, skipped, pendingLag, ranking);
   }
 
   /** Whether the first release is the only earlier one that has run the whole cluster. */
@@ -68,20 +81,64 @@ public record Config(
 
   public Config withLimits(Limits next) {
     return new Config(
-        schema, schemaSince, nextSchema, synonyms, next, formats, skippedSecondRelease, pendingLag);
+        schema,
+        schemaSince,
+        nextSchema,
+        synonyms,
+        next,
+        formats,
+        skippedSecondRelease,
+        pendingLag,
+        ranking);
   }
 
   public Config withNextSchema(@Nullable String next) {
     return new Config(
-        schema, schemaSince, next, synonyms, limits, formats, skippedSecondRelease, pendingLag);
+        schema,
+        schemaSince,
+        next,
+        synonyms,
+        limits,
+        formats,
+        skippedSecondRelease,
+        pendingLag,
+        ranking);
   }
 
   public Config withSynonyms(SynonymRules next) {
     return new Config(
-        schema, schemaSince, nextSchema, next, limits, formats, skippedSecondRelease, pendingLag);
+        schema,
+        schemaSince,
+        nextSchema,
+        next,
+        limits,
+        formats,
+        skippedSecondRelease,
+        pendingLag,
+        ranking);
   }
 
-  /** Without the synonyms and the codebooks, which may be too large for a coordinator's record. */
+  public StoredRanking storedRanking() {
+    return Objects.requireNonNullElse(ranking, StoredRanking.NONE);
+  }
+
+  public Config withRanking(StoredRanking next) {
+    return new Config(
+        schema,
+        schemaSince,
+        nextSchema,
+        synonyms,
+        limits,
+        formats,
+        skippedSecondRelease,
+        pendingLag,
+        next);
+  }
+
+  /**
+   * Without the synonyms, the ranking and the codebooks, which may be too large for a coordinator's
+   * record.
+   */
   public Config abridged() {
     return new Config(
         Schema.withoutCodebooks(schema),
@@ -91,12 +148,21 @@ public record Config(
         limits,
         formats,
         skippedSecondRelease,
-        pendingLag);
+        pendingLag,
+        null);
   }
 
   public Config withPendingLag(@Nullable PendingLag next) {
     return new Config(
-        schema, schemaSince, nextSchema, synonyms, limits, formats, skippedSecondRelease, next);
+        schema,
+        schemaSince,
+        nextSchema,
+        synonyms,
+        limits,
+        formats,
+        skippedSecondRelease,
+        next,
+        ranking);
   }
 
   /** The lag limit to which a node with this configuration holds itself. */
@@ -114,7 +180,8 @@ public record Config(
         limits,
         formats,
         skippedSecondRelease,
-        pendingLag);
+        pendingLag,
+        ranking);
   }
 
   /**
@@ -124,6 +191,7 @@ public record Config(
   public boolean takesSeqAfter(Config other) {
     return !schema.equals(other.schema)
         || !synonyms.equals(other.synonyms)
+        || !Objects.equals(ranking, other.ranking)
         || (formats.hasLog(Formats.FIFTH_LOG) && formats.log() > other.formats.log())
         || limits.floor().value() != other.limits.floor().value()
         || (pendingLag != null && !pendingLag.equals(other.pendingLag));

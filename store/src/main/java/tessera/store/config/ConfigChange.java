@@ -3,12 +3,17 @@ package tessera.store.config;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.time.Duration;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
+import tessera.index.ranking.EntryKind;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.search.request.StoredSearches;
 import tessera.index.text.Synonyms;
 import tessera.index.vector.Codebook;
 
@@ -76,6 +81,7 @@ public sealed interface ConfigChange {
         throw Formats.needsThisRelease("analysis " + changed.analysis().version());
       }
       requireReadable(changed, config.formats());
+      StoredSearches.check(config.storedRanking().entries(), _ -> true, changed);
       String next = changed.toJson();
       return config.withNextSchema(next.equals(config.schema()) ? null : next);
     }
@@ -137,6 +143,48 @@ public sealed interface ConfigChange {
       return formats.hasLog(Formats.SIXTH_LOG) || !Synonyms.nameLanguage(json)
           ? Optional.empty()
           : Optional.of(Formats.needsThisRelease("a synonym rule with a language"));
+    }
+  }
+
+  /**
+   * Sets and removes some presets, models and rules, and leaves the others.
+   *
+   * @param changes what {@link EntryKind#takeChanges} gave
+   * @param ifSince if not null, the seq that must have been the last to change any
+   */
+  record SetRanking(NavigableMap<String, String> changes, @Nullable Long ifSince)
+      implements ConfigChange {
+    @Override
+    public Config applyTo(Config config, long nextSeq) {
+      Optional<Refusal> objection = objectionIn(config.formats());
+      if (objection.isPresent()) {
+        throw objection.get();
+      }
+      StoredRanking old = config.storedRanking();
+      NavigableMap<String, String> next = new TreeMap<>(old.entries());
+      next.putAll(changes);
+      next.values().removeIf(EntryKind.REMOVED::equals);
+      if (next.equals(old.entries())) {
+        return config;
+      }
+      if (ifSince != null && ifSince != old.since()) {
+        throw INVALID_REQUEST.because("if_since: the ranking was last set by seq " + old.since());
+      }
+      EntryKind.requireRoomFor(next);
+      // Any preset may call a model that has changed.
+      Predicate<String> isChecked = key -> changes.containsKey(key) || EntryKind.PRESETS.has(key);
+      StoredSearches.check(next, isChecked, Schema.parse(config.schema()));
+      if (config.nextSchema() != null) {
+        StoredSearches.check(next, isChecked, Schema.parse(config.nextSchema()));
+      }
+      return config.withRanking(new StoredRanking(next, nextSeq));
+    }
+
+    @Override
+    public Optional<Refusal> objectionIn(Formats formats) {
+      return formats.hasLog(Formats.SIXTH_LOG)
+          ? Optional.empty()
+          : Optional.of(Formats.needsThisRelease("a stored preset, model or rule"));
     }
   }
 

@@ -504,6 +504,7 @@ public final class EditCodec {
                 Duration.ofNanos(in.readVLong())),
             new Formats(in.readVInt(), in.readVInt(), in.readVInt(), in.readVInt()),
             skippedSecondRelease,
+            null,
             null);
     return config.formats().log() > Formats.THIRD_LOG
         ? config

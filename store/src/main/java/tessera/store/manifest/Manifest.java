@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.ranking.Ranking;
 import tessera.index.schema.Schema;
 import tessera.index.text.Synonyms;
 import tessera.store.changes.ChangeHistory;
@@ -54,6 +55,7 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
       Schema schema,
       @Nullable Schema nextSchema,
       Synonyms synonyms,
+      Ranking ranking,
       LogPosition nextSchemaGivenUpAt) {
     /** Synonyms may be many, so those that have not changed are not parsed again. */
     public static Settings of(Config config, @Nullable Settings before, LogPosition at) {
@@ -68,6 +70,9 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
                   && before.schema.analysis().equals(schema.analysis())
               ? before.synonyms
               : Synonyms.of(config.synonyms().json(), schema.analysis()),
+          before != null && before.config.storedRanking().equals(config.storedRanking())
+              ? before.ranking
+              : new Ranking(config.storedRanking().entries()),
           before == null ? LogPosition.START : before.givenUpAt(schema, next, at));
     }
 
@@ -230,6 +235,11 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
   /** Of a readable manifest. */
   public Synonyms synonyms() {
     return Objects.requireNonNull(settings).synonyms;
+  }
+
+  /** Of a readable manifest. */
+  public Ranking ranking() {
+    return Objects.requireNonNull(settings).ranking;
   }
 
   /** Of a readable manifest: the schema for which its listings are being indexed, if any. */

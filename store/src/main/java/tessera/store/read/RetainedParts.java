@@ -129,6 +129,8 @@ final class RetainedParts {
 
   private static long settingsBytes(Manifest manifest) {
     return SETTINGS_BYTES_PER_CHARACTER
-        * (manifest.config().schema().length() + manifest.config().synonyms().json().length());
+        * (manifest.config().schema().length()
+            + manifest.config().synonyms().json().length()
+            + manifest.config().storedRanking().sizeBytes());
   }
 }

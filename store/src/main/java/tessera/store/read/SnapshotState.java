@@ -44,6 +44,7 @@ public final class SnapshotState {
             manifest.schema(),
             manifest.segments().stream().map(StoredSegment::live).toList(),
             manifest.synonyms(),
+            manifest.ranking(),
             cache,
             manifest.config().isFromFirstRelease() && !manifest.schema().analysis().isExtended());
   }

@@ -33,6 +33,7 @@ public final class Checker {
     oracle.setFromFirstRelease(history.isFromFirstRelease());
     history.floorChanges().forEach(change -> oracle.setVersionFloor(change.floor(), change.seq()));
     history.synonymChanges().forEach(change -> oracle.setSynonyms(change.rules(), change.seq()));
+    history.rankingChanges().forEach(change -> oracle.setRanking(change.stored(), change.seq()));
   }
 
   /** Runs on the calling thread alone, and gives equal verdicts for equal histories. */

@@ -31,6 +31,9 @@ public final class History {
   /** Other synonyms came into force, and took this seq. */
   public record SynonymChange(long seq, JsonNode rules) {}
 
+  /** The same for all the presets, models and rules. */
+  public record RankingChange(long seq, JsonNode stored) {}
+
   /** The batch of this seq was applied by an earlier release, which holds no patch for its put. */
   public record ByEarlierRelease(long seq) {}
 
@@ -69,6 +72,7 @@ public final class History {
   private volatile Optional<EarlierFormats> earlierFormats = Optional.empty();
   private final Queue<ByEarlierRelease> byEarlierReleases = new ConcurrentLinkedQueue<>();
   private final Queue<SynonymChange> synonymChanges = new ConcurrentLinkedQueue<>();
+  private final Queue<RankingChange> rankingChanges = new ConcurrentLinkedQueue<>();
   private final Queue<SchemaChange> schemaChanges = new ConcurrentLinkedQueue<>();
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
@@ -96,6 +100,10 @@ public final class History {
 
   public void add(SchemaChange change) {
     schemaChanges.add(change);
+  }
+
+  public void add(RankingChange change) {
+    rankingChanges.add(change);
   }
 
   public void add(SynonymChange change) {
@@ -167,6 +175,10 @@ public final class History {
     return byEarlierReleases.stream().map(ByEarlierRelease::seq).collect(Collectors.toSet());
   }
 
+  public List<RankingChange> rankingChanges() {
+    return List.copyOf(rankingChanges);
+  }
+
   public List<SynonymChange> synonymChanges() {
     return List.copyOf(synonymChanges);
   }
@@ -176,6 +188,7 @@ public final class History {
     return Stream.of(
             schemaChanges.stream().map(SchemaChange::seq),
             synonymChanges.stream().map(SynonymChange::seq),
+            rankingChanges.stream().map(RankingChange::seq),
             floorChanges.stream().map(FloorChange::seq),
             seqJumps.stream().map(SeqJump::toSeq),
             lagChanges.stream().map(LagChange::seq))

@@ -96,10 +96,10 @@ public final class HitRules {
   }
 
   private Optional<String> disorder(List<Item> hits) {
-    if (Scoring.isAskedFor(request)) {
+    if (Scoring.isAskedFor(request) || new Composing(request, schema).movesHits()) {
       return Optional.empty();
     }
-    List<String> pins = request.path("pinned").valueStream().map(JsonNode::asString).toList();
+    List<String> pins = Composing.pinnedIds(request);
     List<Match> matches =
         hits.stream()
             .dropWhile(hit -> pins.contains(hit.id()))

@@ -105,6 +105,8 @@ public final class Oracle {
   private final Map<String, Stamps> stampsById = new HashMap<>();
   private final List<Versions> byNumber = new ArrayList<>();
   private final NavigableMap<Long, JsonNode> synonymsBySeq = new TreeMap<>();
+  private final NavigableMap<Long, JsonNode> rankingsBySeq =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, Json.object()));
   private final Set<Long> seqsThatHoldNoPatch = new HashSet<>();
   private final NavigableMap<Long, Long> floorsBySeq = new TreeMap<>(Map.of(0L, 0L));
   private RememberedFilters filters = new RememberedFilters();
@@ -562,6 +564,11 @@ public final class Oracle {
     synonymsBySeq.put(since, rules);
   }
 
+  /** The same for all the presets, models and rules. */
+  public void setRanking(JsonNode stored, long since) {
+    rankingsBySeq.put(since, stored);
+  }
+
   public Optional<ObjectNode> get(long snapshot, String id) {
     return Optional.ofNullable(find(snapshot, id))
         .map(item -> under(schemaAt(snapshot), item).toJson());
@@ -608,7 +615,8 @@ public final class Oracle {
   }
 
   private Pages pages(Snapshot listings, long began, JsonNode request) {
-    Search search = prepareSearch(listings, began, request);
+    JsonNode stored = Objects.requireNonNull(rankingsBySeq.floorEntry(listings.at)).getValue();
+    Search search = prepareSearch(listings, began, StoredRankings.apply(stored, request));
     return search.pages(search.selection().matches());
   }
 

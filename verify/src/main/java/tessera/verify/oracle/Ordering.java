@@ -14,6 +14,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -40,7 +41,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
 
   /** Those that are on some page, in any order. */
   List<Placed> shown(List<Match> matches) {
-    return distinct(withPins(scored(matches)));
+    return distinct(withSlots(withPins(scored(matches)), matches));
   }
 
   /** The first matches that have a hit's least {@code distinct} value. With none, it is alone. */
@@ -78,12 +79,14 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
           .forEach(inWindow::add);
     }
     for (JsonNode list : request.path("candidates")) {
-      Predicate<Item> passes = new Filters(schema).of(list.path("filter"));
-      inWindow.addAll(
-          Search.first(
-              list.path("limit").asInt(100),
-              bySort(list),
-              matches.stream().filter(match -> passes.test(match.item()))));
+      if (!list.has("positions")) {
+        inWindow.addAll(firstOf(list, matches));
+      }
+    }
+    for (JsonNode boost : request.path("boosts")) {
+      if (boost.has("candidates")) {
+        inWindow.addAll(firstOf(candidatesOf(boost), matches));
+      }
     }
     Set<String> named = Set.copyOf(Similarity.namedBy(request));
     matches.stream().filter(match -> named.contains(match.item().id())).forEach(inWindow::add);
@@ -98,13 +101,74 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
         .toList();
   }
 
+  private List<Match> firstOf(JsonNode list, List<Match> matches) {
+    Predicate<Item> passes = new Filters(schema).of(list.path("filter"));
+    return Search.first(
+        list.path("limit").asInt(list.has("positions") ? 3 * list.get("positions").size() : 100),
+        bySort(list),
+        matches.stream().filter(match -> passes.test(match.item())));
+  }
+
+  /** The list that a boost's {@code candidates} stands for. */
+  private JsonNode candidatesOf(JsonNode boost) {
+    ObjectNode list = Json.object().set("limit", boost.get("candidates"));
+    if (boost.has("filter")) {
+      return list.set("filter", boost.get("filter"));
+    }
+    String name = boost.get("field").stringValue();
+    if (boost.has("values")) {
+      ArrayNode favoured = list.putObject("filter").putArray(name);
+      boost
+          .get("values")
+          .propertyStream()
+          .filter(entry -> entry.getValue().intValue() > 0)
+          .forEach(entry -> favoured.add(entry.getKey()));
+      return list;
+    }
+    Field field = schema.field(name).orElseThrow();
+    boolean rises =
+        Vocabulary.number(field, boost.get("to"))
+                .compareTo(Vocabulary.number(field, boost.get("from")))
+            > 0;
+    return list.put(
+        "sort", name + (rises == (boost.get("points").intValue() >= 0) ? ":desc" : ":asc"));
+  }
+
+  /** Those that fill slots count as further pins. */
+  private List<Placed> withSlots(List<Placed> all, List<Match> matches) {
+    List<Placed> pinned =
+        new ArrayList<>(all.stream().filter(hit -> hit.pin() != Placed.UNPINNED).toList());
+    Groups groups = new Groups(request, schema);
+    int end = Composing.pinnedIds(request).size();
+    for (JsonNode list : request.path("candidates")) {
+      int slot = end;
+      end += list.path("positions").size();
+      for (Match match : slot < end ? firstOf(list, matches) : List.<Match>of()) {
+        Predicate<Item> rulesOut =
+            item ->
+                item.id().equals(match.item().id())
+                    || !Collections.disjoint(groups.valuesOf(item), groups.valuesOf(match.item()));
+        if (slot < end && pinned.stream().map(hit -> hit.match().item()).noneMatch(rulesOut)) {
+          pinned.add(new Placed(match, slot++, null));
+        }
+      }
+    }
+    Set<String> ids = new HashSet<>();
+    pinned.forEach(hit -> ids.add(hit.match().item().id()));
+    return ids.isEmpty()
+        ? all
+        : Stream.concat(
+                pinned.stream(), all.stream().filter(hit -> !ids.contains(hit.match().item().id())))
+            .toList();
+  }
+
   private List<Placed> withPins(List<Placed> others) {
-    List<String> ids = request.path("pinned").valueStream().map(JsonNode::asString).toList();
+    List<String> ids = Composing.pinnedIds(request);
     if (ids.isEmpty()) {
       return others;
     }
     ObjectNode byIds = request.deepCopy().asObject().retain("scope", "exclude");
-    ObjectNode filter = byIds.putObject("filter").set("id", request.path("pinned"));
+    ObjectNode filter = byIds.putObject("filter").set("id", Json.tree(ids));
     filter.putArray("$and").addAll(Json.values(request.path("filter")));
     List<Phrases.Operator> operators = new Phrases(schema).read(request).operators();
     Stream<Placed> pinned =

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -92,8 +93,7 @@ final class Scoring {
             .findFirst()
             .orElse(BigDecimal.ZERO);
     for (JsonNode boost : request.path("boosts")) {
-      boosts =
-          boosts.add(earned(boost, match.item()).multiply(boost.path("points").decimalValue()));
+      boosts = boosts.add(pointsOf(boost, match.item()));
     }
     BigDecimal total = boosts;
     if (request.has("similar")) {
@@ -106,7 +106,40 @@ final class Scoring {
       int weight = request.path("weights").path(usual.getKey()).asInt(usual.getValue());
       total = total.add(parts.get(usual.getKey()).decimalValue().multiply(new BigDecimal(weight)));
     }
-    return parts.put("boosts", boosts).put("score", total);
+    parts.put("boosts", boosts);
+    if (request.has("score")) {
+      total =
+          Formulas.score(
+              request, parts.put("relevance", total), name -> doubleOf(name, match.item()));
+    }
+    return parts.put("score", total);
+  }
+
+  private double doubleOf(String name, Item item) {
+    BigDecimal value = valueOf(schema.field(name).orElseThrow(), item);
+    return value == null ? Double.NaN : value.doubleValue();
+  }
+
+  private @Nullable BigDecimal valueOf(Field field, Item item) {
+    return field.type() == FieldType.POINT
+        ? Distances.km(
+            item,
+            field,
+            Distances.centreIn(List.of(request.path("scope"), request.path("filter")), field))
+        : item.number(field);
+  }
+
+  private BigDecimal pointsOf(JsonNode boost, Item item) {
+    if (!boost.has("values")) {
+      return earned(boost, item).multiply(boost.path("points").decimalValue());
+    }
+    return new Filters(schema)
+        .values(item, boost.path("field").stringValue()).stream()
+            .map(value -> boost.path("values").path(value.asString()))
+            .filter(JsonNode::isNumber)
+            .map(JsonNode::decimalValue)
+            .max(BigDecimal::compareTo)
+            .orElse(BigDecimal.ZERO);
   }
 
   /** A listing's share of a boost's points. */
@@ -117,13 +150,7 @@ final class Scoring {
           : BigDecimal.ZERO;
     }
     Field field = schema.field(boost.path("field").stringValue()).orElseThrow();
-    BigDecimal value =
-        field.type() == FieldType.POINT
-            ? Distances.km(
-                item,
-                field,
-                Distances.centreIn(List.of(request.path("scope"), request.path("filter")), field))
-            : item.number(field);
+    BigDecimal value = valueOf(field, item);
     if (value == null) {
       return BigDecimal.ZERO;
     }

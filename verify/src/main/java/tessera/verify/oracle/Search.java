@@ -42,7 +42,7 @@ record Search(
   /** A request with the members that its {@code preset} stands for. */
   static JsonNode speltOut(JsonNode request) {
     if (!request.has("preset")) {
-      return request.has("similar")
+      return request.has("similar") || request.has("score")
           ? Json.object().put("sort", "relevance").setAll(request.asObject())
           : request;
     }
@@ -58,8 +58,21 @@ record Search(
     if (request.path("count_distinct").asBoolean(false)) {
       counts.set("distinct_total", total(shown.size(), Math.min(countUpTo(), MAX_DISTINCT_TOTAL)));
     }
+    Function<Match, List<Match>> members = hit -> ordering.members(hit, matches);
+    Composing composing = new Composing(request, schema);
+    if (!composing.movesHits()) {
+      return after -> page(shown, ordering.comparator(), counts, after, members);
+    }
+    List<Placed> composed =
+        composing.compose(shown.stream().sorted(ordering.comparator()).toList());
+    Comparator<Placed> byIndex =
+        Comparator.comparingInt(Placed::index)
+            .thenComparing(
+                (a, b) -> a.index() == Placed.UNMOVED ? ordering.comparator().compare(a, b) : 0);
     return after ->
-        page(shown, ordering.comparator(), counts, after, hit -> ordering.members(hit, matches));
+        after == null || after.lastHit.index() != Placed.UNMOVED
+            ? page(composed, byIndex, counts, after, members)
+            : page(shown, ordering.comparator(), counts, after, members);
   }
 
   private Page page(

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.index.Refusal;
+import tessera.index.ranking.EntryKind;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.vector.Codebook;
@@ -156,6 +157,14 @@ final class Catalogue implements AutoCloseable {
     var change = new ConfigChange.SetSynonyms(rules.toString(), null);
     long since = save(done -> writer.reconfigure(change, done)).token().seq();
     oracle.setSynonyms(rules, since);
+    oracle.skipTo(since);
+  }
+
+  /** It must replace all the presets, models and rules that there are. */
+  void setRanking(ObjectNode stored) {
+    var change = new ConfigChange.SetRanking(EntryKind.takeChanges(stored.deepCopy()), null);
+    long since = save(done -> writer.reconfigure(change, done)).token().seq();
+    oracle.setRanking(stored, since);
     oracle.skipTo(since);
   }
 

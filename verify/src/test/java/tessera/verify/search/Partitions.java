@@ -78,6 +78,7 @@ final class Partitions {
               whole.schema(),
               own,
               whole.synonyms(),
+              whole.ranking(),
               new SegmentCache(),
               whole.countsWithinFilters()));
     }
@@ -101,8 +102,9 @@ final class Partitions {
     assertThat(found.next()).as("the cursor of %s", body).isEqualTo(expected.next());
   }
 
-  Reader.Page search(JsonNode body, byte @Nullable [] after, SearchContext context) {
-    SearchRequest request = SearchRequest.parse(body, whole.schema());
+  Reader.Page search(JsonNode sent, byte @Nullable [] after, SearchContext context) {
+    JsonNode body = whole.ranking().spellOut(sent);
+    SearchRequest request = SearchRequest.parse(body, whole);
     SearchAfter place = after == null ? null : request.placeWithSynonyms(after, whole.synonyms());
     Gather<Optional<SearchAfter>> gather =
         Gather.search(body, whole.schema(), request, place, views.size());

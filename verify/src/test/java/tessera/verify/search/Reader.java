@@ -19,6 +19,7 @@ import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.segment.IndexView;
 import tessera.store.read.Snapshot;
 import tools.jackson.databind.JsonNode;
 
@@ -42,7 +43,7 @@ final class Reader {
   private final Searcher searcher = new Searcher();
 
   Page search(Snapshot snapshot, JsonNode body, byte @Nullable [] after) {
-    SearchRequest request = SearchRequest.parse(body, snapshot.index().schema());
+    SearchRequest request = parse(body, snapshot.index());
     BytesRefBuilder json = new BytesRefBuilder();
     Optional<SearchAfter> next;
     try {
@@ -62,7 +63,7 @@ final class Reader {
    * @return whether it was cut short
    */
   boolean abandon(Snapshot snapshot, JsonNode body, int atYieldPoint, int atByte) {
-    SearchRequest request = SearchRequest.parse(body, snapshot.index().schema());
+    SearchRequest request = parse(body, snapshot.index());
     AtomicInteger passed = new AtomicInteger();
     SearchContext context =
         () -> {
@@ -89,6 +90,10 @@ final class Reader {
     } catch (CancellationException asked) {
       return true;
     }
+  }
+
+  static SearchRequest parse(JsonNode body, IndexView view) {
+    return SearchRequest.parse(view.ranking().spellOut(body), view);
   }
 
   Optional<String> get(Snapshot snapshot, String id) {

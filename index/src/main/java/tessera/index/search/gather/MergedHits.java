@@ -162,7 +162,7 @@ final class MergedHits implements HitSource<RemoteHit> {
   @Override
   public WindowRows<RemoteHit> windowOf(List<SortedHit<RemoteHit>> hits) {
     hasWindow = true;
-    return new MergedWindow(new ArrayList<>(hits));
+    return new MergedWindow(new ArrayList<>(hits), request.relevance.orElseThrow());
   }
 
   @Override
@@ -197,14 +197,19 @@ final class MergedHits implements HitSource<RemoteHit> {
   }
 
   @Override
+  public @Nullable BytesRef spreadValueOf(List<SortedHit<RemoteHit>> hits, int index) {
+    return hits.get(index).hit().spreadValue();
+  }
+
+  @Override
   public int mostAtOnce() {
     return Arrays.stream(lanes).mapToInt(lane -> lane.mostAtOnce).min().orElseThrow();
   }
 
   @Override
-  public List<SortedHit<RemoteHit>> candidates() {
+  public List<SortedHit<RemoteHit>> candidates(int list) {
     return RemoteCandidate.merge(
-        Arrays.stream(lanes).flatMap(lane -> lane.candidates.stream()).toList(), request);
+        Arrays.stream(lanes).flatMap(lane -> lane.candidates.stream()), list, request);
   }
 
   private void moveTo(@Nullable SearchAfter after) {

@@ -5,9 +5,11 @@ import java.util.Objects;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.page.WindowRows;
 import tessera.index.search.relevance.Scores;
+import tessera.index.search.request.Relevance;
 
 /** A window of hits that their partitions have scored. Its rows are in order. */
-record MergedWindow(List<SortedHit<RemoteHit>> hits) implements WindowRows<RemoteHit> {
+record MergedWindow(List<SortedHit<RemoteHit>> hits, Relevance relevance)
+    implements WindowRows<RemoteHit> {
   @Override
   public int size() {
     return hits.size();
@@ -32,6 +34,7 @@ record MergedWindow(List<SortedHit<RemoteHit>> hits) implements WindowRows<Remot
   public Scores score() {
     return Scores.of(
         hits.stream().map(entry -> Objects.requireNonNull(entry.hit().score())).toList(),
-        hits.stream().mapToLong(entry -> entry.hit().rank()).toArray());
+        hits.stream().mapToLong(entry -> entry.hit().rank()).toArray(),
+        relevance);
   }
 }

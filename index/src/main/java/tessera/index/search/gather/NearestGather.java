@@ -91,7 +91,8 @@ final class NearestGather implements Gather<Similar.Found> {
   static void reply(
       IndexView view, DocBatch batch, MessageReader ask, SearchContext context, MessageWriter out) {
     Query query =
-        SearchRequest.parse(SearchJson.read(ask.array()), view.schema(), ask.flag()).query;
+        SearchRequest.parse(SearchJson.read(ask.array()), view.schema(), view.ranking(), ask.flag())
+            .query;
     MalformedMessageException.unless(query.similar().isPresent(), "is of a search with no vector");
     Similar similar = query.similar().orElseThrow();
     NearestScan scan = new NearestScan(view, query, batch, context);

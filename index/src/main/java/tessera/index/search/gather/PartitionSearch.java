@@ -55,7 +55,9 @@ final class PartitionSearch {
     this.view = view;
     profile = context.profile();
     JsonNode members = SearchJson.read(in.array());
-    request = NearestGather.readFound(SearchRequest.parse(members, view.schema(), isId), in);
+    request =
+        NearestGather.readFound(
+            SearchRequest.parse(members, view.schema(), view.ranking(), isId), in);
     RecentSearches.of(view).note(request, members);
     List<FacetGroup> groups = FacetGroup.allOf(request);
     int wordCount = request.query.parsed().words().size();
@@ -116,7 +118,7 @@ final class PartitionSearch {
     int sent = 0;
     for (; sent < hits.size() && described.out().length() < Responder.FULL_REPLY_BYTES; sent++) {
       Score score = scores == null ? null : scores.row(sent);
-      RemoteHit.write(sorted.get(sent).place(0), score, valuesOf(sorted, sent), described);
+      RemoteHit.write(sorted, sent, score, source, request, described);
     }
     out.count(sent).out().append(described.out());
     out.flag(sent < hits.size() || sent == count);
@@ -136,7 +138,7 @@ final class PartitionSearch {
 
   private void writeMembers(List<BytesRef> groups, MessageWriter out) {
     for (List<SortedHit<Hit>> members : source.placedMembersOf(groups)) {
-      out.list(members, member -> RemoteHit.write(member.place(0), null, List.of(), out));
+      out.list(members, member -> RemoteHit.writeBare(member.place(0), request, out));
       members.forEach(member -> shown.add(member.hit()));
     }
   }
@@ -148,15 +150,11 @@ final class PartitionSearch {
         pinned.entrySet(),
         pin -> {
           SortedHit<Hit> hit = new SortedHit<>(unused, pin.getValue());
-          RemoteHit.write(hit.place(0), null, valuesOf(List.of(hit), 0), out.count(pin.getKey()));
+          RemoteHit.write(List.of(hit), 0, null, source, request, out.count(pin.getKey()));
         });
     if (ask.hits().shown() > 0 && ask.hits().after() == null) {
       shown.addAll(0, pinned.values());
     }
-  }
-
-  private List<BytesRef> valuesOf(List<SortedHit<Hit>> hits, int index) {
-    return request.distinct.isEmpty() ? List.of() : source.valuesOf(hits, index);
   }
 
   private void findFetched() {

@@ -3,7 +3,7 @@ package tessera.index.search.gather;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Window;
 import tessera.index.search.page.IndexHits;
@@ -29,11 +29,7 @@ record RemoteCandidate(int list, SearchAfter place, RemoteHit hit) {
       Scores scores = source.scores(Window.of(hits.stream().map(SortedHit::hit).toList()));
       out.count(hits.size());
       for (int i = 0; i < hits.size(); i++) {
-        RemoteHit.write(
-            hits.get(i).place(0),
-            scores.row(i),
-            request.distinct.isEmpty() ? List.of() : source.valuesOf(hits, i),
-            out);
+        RemoteHit.write(hits, i, scores.row(i), source, request, out);
         first.get(i).keys().forEach(key -> out.signed(key.value()).flag(key.lowerTier()));
       }
     }
@@ -53,17 +49,12 @@ record RemoteCandidate(int list, SearchAfter place, RemoteHit hit) {
     return all;
   }
 
-  /** The first of each list, given those of all partitions. */
-  static List<SortedHit<RemoteHit>> merge(List<RemoteCandidate> all, SearchRequest request) {
-    List<Candidates> lists = listsOf(request);
-    return IntStream.range(0, lists.size())
-        .boxed()
-        .flatMap(
-            list ->
-                all.stream()
-                    .filter(each -> each.list == list)
-                    .sorted(Comparator.comparing(RemoteCandidate::place))
-                    .limit(lists.get(list).limit()))
+  /** The first of one list, given those of all lists and partitions. */
+  static List<SortedHit<RemoteHit>> merge(
+      Stream<RemoteCandidate> all, int list, SearchRequest request) {
+    return all.filter(each -> each.list == list)
+        .sorted(Comparator.comparing(RemoteCandidate::place))
+        .limit(listsOf(request).get(list).limit())
         .map(each -> new SortedHit<>(each.hit.place().keys(), each.hit))
         .toList();
   }

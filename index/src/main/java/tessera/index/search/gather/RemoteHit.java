@@ -4,7 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Ranked;
+import tessera.index.search.page.IndexHits;
+import tessera.index.search.page.SortedHit;
 import tessera.index.search.relevance.Score;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
@@ -17,7 +20,12 @@ import tessera.index.search.request.SortKey;
  * @param score without what depends on the other hits; null unless it was asked for
  * @param encodedValues those of the request's {@code distinct} field, as they lie in the reply
  */
-record RemoteHit(SearchAfter place, @Nullable Score score, BytesRef encodedValues, int partition)
+record RemoteHit(
+    SearchAfter place,
+    @Nullable Score score,
+    BytesRef encodedValues,
+    @Nullable BytesRef spreadValue,
+    int partition)
     implements Ranked {
   @Override
   public long rank() {
@@ -33,20 +41,39 @@ record RemoteHit(SearchAfter place, @Nullable Score score, BytesRef encodedValue
     return readValues(new MessageReader(encodedValues, () -> {}), request);
   }
 
+  /** Describes the hit at an index. */
   static void write(
-      SearchAfter place, @Nullable Score score, List<BytesRef> values, MessageWriter out) {
-    writePlace(place, out);
+      List<SortedHit<Hit>> hits,
+      int index,
+      @Nullable Score score,
+      IndexHits source,
+      SearchRequest request,
+      MessageWriter out) {
+    writePlace(hits.get(index).place(0), out);
     if (score != null) {
       score.encode(out::signed);
     }
-    out.list(values, out::bytes);
+    out.list(request.distinct.isEmpty() ? List.of() : source.valuesOf(hits, index), out::bytes);
+    if (request.spreadField().isPresent()) {
+      out.optional(source.spreadValueOf(hits, index), out::bytes);
+    }
+  }
+
+  /** Describes one that needs no values, as a group's member does. */
+  static void writeBare(SearchAfter place, SearchRequest request, MessageWriter out) {
+    writePlace(place, out);
+    out.count(0);
+    if (request.spreadField().isPresent()) {
+      out.flag(false);
+    }
   }
 
   static RemoteHit read(MessageReader in, SearchRequest request, boolean isScored, int partition) {
     return new RemoteHit(
         readPlace(in, request),
-        isScored ? Score.decode(() -> (int) in.signed(), request.relevance.orElseThrow()) : null,
+        isScored ? Score.decode(in::signed, request.relevance.orElseThrow()) : null,
         in.undecodedList(),
+        request.spreadField().isPresent() ? in.optional(in::bytes) : null,
         partition);
   }
 

@@ -147,7 +147,10 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
 
   /** Among so many hits the page is likely to lie; 0 if it is better fetched once it is known. */
   private int likelyDepth() {
-    boolean isReordered = request.distinct.isPresent() || request.relevance.isPresent();
+    boolean isReordered =
+        request.distinct.isPresent()
+            || request.relevance.isPresent()
+            || request.composition.isPresent();
     if (after != null) {
       // A page that is read from the start may lie anywhere, but is usually an early one.
       return (isReordered ? MAX_SHOWN_PAGES : 1) * request.limit;

@@ -33,6 +33,12 @@ final class DistinctSequence<H extends Ranked> {
   private final List<SortedHit<H>> page = new ArrayList<>();
   private SkippedValues skipped = SkippedValues.NONE;
   private @Nullable SearchAfter reached;
+
+  // The last round's hits, the first that is untaken, and the first that is after the place.
+  private List<SortedHit<H>> read = List.of();
+  private int next;
+  private int firstNew;
+
   private boolean hasEnded;
   private int round;
   private int roundCount;
@@ -46,45 +52,60 @@ final class DistinctSequence<H extends Ranked> {
   }
 
   /**
-   * The first hits after a place. If the inner sequence throws, the same call goes on from there.
+   * The first hits after a place. A later call for the same place goes on from where this one
+   * stopped or threw. It may ask for more, unless this one has counted past its hits.
    *
    * @param counted it also reads until it has met so many hits from the start
    */
   List<SortedHit<H>> first(int count, @Nullable SearchAfter after, int counted) {
     round = Math.max(round, firstRound(count, after, counted));
-    while (!hasEnded && (page.size() < count || hitCount < counted)) {
-      if (passedOver > (long) COST_OF_EXCLUSION * shown.count() && shown.count() <= MAX_EXCLUDED) {
-        skipped = shown.toSkip();
-        passedOver = 0;
+    while (page.size() < count || hitCount < counted) {
+      if (next < read.size()) {
+        takeNext(count);
+      } else if (hasEnded) {
+        break;
+      } else {
+        readOn(after, Math.max(count - page.size(), counted - hitCount));
       }
-      round = Math.min(round, source.mostAtOnce());
-      List<SortedHit<H>> read = inner.first(round, skipped, reached);
-      int firstNew = read.size() - SortedHit.after(after, read).size();
-      for (int i = 0; i < read.size() && (page.size() < count || hitCount < counted); i++) {
-        List<BytesRef> values = source.valuesOf(read, i);
-        if (shown.add(values)) {
-          hitCount++;
-          if (i >= firstNew && page.size() < count) {
-            page.add(read.get(i));
-          }
-        } else {
-          passedOver += 1 + values.size() / VALUES_PER_LISTING;
-        }
-      }
-      hasEnded = read.size() < round;
-      reached = hasEnded ? null : read.getLast().place();
-      round =
-          Math.min(
-              MAX_ROUND, nextRound(read.size(), Math.max(count - page.size(), counted - hitCount)));
     }
     return page;
   }
 
+  private void takeNext(int count) {
+    List<BytesRef> values = source.valuesOf(read, next);
+    if (shown.add(values)) {
+      hitCount++;
+      if (next >= firstNew && page.size() < count) {
+        page.add(read.get(next));
+      }
+    } else {
+      passedOver += 1 + values.size() / VALUES_PER_LISTING;
+    }
+    next++;
+  }
+
+  private void readOn(@Nullable SearchAfter after, long lacking) {
+    if (!read.isEmpty()) {
+      reached = read.getLast().place();
+      round = Math.min(MAX_ROUND, nextRound(read.size(), lacking));
+      read = List.of();
+      next = 0;
+    }
+    if (passedOver > (long) COST_OF_EXCLUSION * shown.count() && shown.count() <= MAX_EXCLUDED) {
+      skipped = shown.toSkip();
+      passedOver = 0;
+    }
+    round = Math.min(round, source.mostAtOnce());
+    read = inner.first(round, skipped, reached);
+    firstNew = read.size() - SortedHit.after(after, read).size();
+    hasEnded = read.size() < round;
+  }
+
   /** The second round asks for what is lacking at the rate of the first. Later ones double. */
-  private int nextRound(int read, long lacking) {
+  private int nextRound(int size, long lacking) {
     boolean isSecond = roundCount++ == 0 && !page.isEmpty();
     return isSecond
-        ? (int) Math.min(2L * round, 2 * lacking * read / hitCount + MIN_ROUND)
+        ? (int) Math.min(2L * round, 2 * lacking * size / hitCount + MIN_ROUND)
         : 2 * round;
   }
 

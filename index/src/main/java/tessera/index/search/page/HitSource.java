@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.request.SearchAfter;
@@ -16,10 +17,8 @@ public interface HitSource<H extends Ranked> extends HitSequence<H> {
   /** The pinned listings that pass the filters, by their places in the request. */
   SortedMap<Integer, H> pinned();
 
-  /**
-   * The matches of all the {@code candidates} of relevance, in any order and perhaps with repeats.
-   */
-  List<SortedHit<H>> candidates();
+  /** The matches of one list of relevance's {@code candidates}, in that list's order. */
+  List<SortedHit<H>> candidates(int list);
 
   /** Whether some match lacks a word. */
   boolean fellBack();
@@ -48,6 +47,9 @@ public interface HitSource<H extends Ranked> extends HitSequence<H> {
 
   /** The {@code distinct} values of the hit at an index. It is quickest when asked for in turn. */
   List<BytesRef> valuesOf(List<SortedHit<H>> hits, int index);
+
+  /** The same for its least value of the {@code spread} field, if it has any. */
+  @Nullable BytesRef spreadValueOf(List<SortedHit<H>> hits, int index);
 
   /** More hits than this, with their values, would take much memory. */
   default int mostAtOnce() {

@@ -41,6 +41,7 @@ public final class IndexHits implements HitSource<Hit> {
   private final Collectors collectors;
   private final Sort sort;
   private @Nullable ValueReader reader;
+  private @Nullable ValueReader spreadReader;
 
   /** The matches that have none of so many skipped values. */
   private MatchSet unskipped;
@@ -221,12 +222,18 @@ public final class IndexHits implements HitSource<Hit> {
   }
 
   @Override
-  public List<SortedHit<Hit>> candidates() {
-    List<SortedHit<Hit>> all = new ArrayList<>();
-    for (Candidates list : request.relevance.orElseThrow().candidates) {
-      all.addAll(withOwnKeys(list, firstOf(list)));
-    }
-    return all;
+  public @Nullable BytesRef spreadValueOf(List<SortedHit<Hit>> hits, int index) {
+    collectors.context.check();
+    spreadReader =
+        spreadReader == null ? new ValueReader(request.spreadField().orElseThrow()) : spreadReader;
+    List<BytesRef> values = spreadReader.valuesOf(hits, index);
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  @Override
+  public List<SortedHit<Hit>> candidates(int index) {
+    Candidates list = request.relevance.orElseThrow().candidates.get(index);
+    return withOwnKeys(list, firstOf(list));
   }
 
   /** In the list's order, and with its keys. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.relevance.Score;
+import tessera.index.search.request.Composition;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.request.SortKey;
@@ -19,9 +20,22 @@ public final class Pager<H extends Ranked> {
   public record Reach(int count, @Nullable SearchAfter after) {}
 
   private final SearchRequest request;
+
+  /**
+   * In the order that there is before any composition. Null if the page is found from the start.
+   */
   private final @Nullable SearchAfter after;
+
+  /** Null unless some of the page may be among the hits that it moves. */
+  private final @Nullable Composition composition;
+
+  /** The first of the ordered hits, as far as a composition has read them. */
+  private final List<SortedHit<H>> read = new ArrayList<>(0);
+
   private final HitSource<H> source;
   private final HeapBudget budget;
+
+  private int asked;
 
   /** Before {@code distinct} leaves any out. */
   private final HitSequence<H> ordered;
@@ -41,7 +55,10 @@ public final class Pager<H extends Ranked> {
   public Pager(
       SearchRequest request, @Nullable SearchAfter after, HitSource<H> source, HeapBudget budget) {
     this.request = request;
-    this.after = after;
+    SearchAfter beyond =
+        request.composition.isEmpty() ? after : SearchAfter.among(SortKey.LAST, after);
+    this.after = beyond;
+    composition = beyond == null && request.limit > 0 ? request.composition.orElse(null) : null;
     this.source = source;
     this.budget = budget;
     reranked =
@@ -50,22 +67,27 @@ public final class Pager<H extends Ranked> {
             : new RerankedSequence<>(
                 source, request.relevance.get(), request.distinct.isEmpty() ? null : budget);
     HitSequence<H> unpinned = reranked == null ? source : reranked;
-    ordered =
-        request.pins.isEmpty()
-            ? unpinned
-            : new PinnedSequence<>(unpinned, request.keyCount() - 1, source);
+    ordered = request.hasPins ? new PinnedSequence<>(unpinned, request, source) : unpinned;
     distinct =
         request.distinct.isEmpty()
             ? null
             : new DistinctSequence<>(ordered, source, new ShownValues(budget));
     // A request is repeated whole with its cursor, which is past the offset already.
-    offset = after == null && request.limit > 0 ? request.offset : 0;
+    int skipped = after == null && request.limit > 0 ? request.offset : 0;
+    offset =
+        composition == null || after == null
+            ? skipped
+            : Math.clamp(after.key() + 1, 0, composition.depth());
     count = offset + request.limit;
     counted = request.countHitsUpTo.orElse(-1) + 1;
   }
 
   /** If the source throws because it lacks hits, call this again once it has them. */
   public Page<H> page() {
+    List<SortedHit<H>> composed =
+        composition == null
+            ? null
+            : new PageComposer<>(composition, source, this::firstOfOrder).first(count);
     List<SortedHit<H>> hits;
     long distinctTotal = 0;
     if (distinct != null) {
@@ -74,11 +96,30 @@ public final class Pager<H extends Ranked> {
       hits = distinct.first(count, after, groups.isEmpty() ? counted : 0);
       distinctTotal = groups.orElse(distinct.hitCount());
     } else {
-      hits = count == 0 ? List.of() : ordered.first(count, SkippedValues.NONE, after);
+      hits =
+          count == 0 || composed != null
+              ? List.of()
+              : ordered.first(count, SkippedValues.NONE, after);
+    }
+    if (request.composition.isPresent()) {
+      hits =
+          composed != null ? composed : hits.stream().map(hit -> hit.under(SortKey.LAST)).toList();
     }
     List<SortedHit<H>> own = hits.subList(Math.min(offset, hits.size()), hits.size());
     return new Page<>(
         own, this::scoreOf, distinctTotal, request.members.isEmpty() ? List.of() : membersOf(own));
+  }
+
+  private List<SortedHit<H>> firstOfOrder(int wanted) {
+    if (distinct != null) {
+      return distinct.first(wanted, null, 0);
+    }
+    if (wanted > asked) {
+      SearchAfter reached = read.isEmpty() ? null : read.getLast().place();
+      read.addAll(ordered.first(wanted - read.size(), SkippedValues.NONE, reached));
+      asked = wanted;
+    }
+    return read;
   }
 
   /** A hit with no value is a group by itself. */
@@ -106,12 +147,16 @@ public final class Pager<H extends Ranked> {
     if (count == 0 && counted == 0) {
       return new Reach(0, null);
     }
-    int pins = request.pins.map(pinned -> pinned.ids().size()).orElse(0);
+    int pins =
+        request.composition.isPresent()
+            ? request.composition.get().positions().size()
+            : request.pins.map(pinned -> pinned.ids().size()).orElse(0);
+    int likely = composition == null ? count : PageComposer.likelyRead(composition, count);
     if (distinct != null) {
-      return new Reach(DistinctSequence.firstRound(count, after, counted) + pins, null);
+      return new Reach(DistinctSequence.firstRound(likely, after, counted) + pins, null);
     }
     SearchAfter unpinned = pins == 0 ? after : SearchAfter.among(SortKey.LAST, after);
-    return new Reach(count + pins, reranked == null ? unpinned : null);
+    return new Reach(likely + pins, reranked == null ? unpinned : null);
   }
 
   private @Nullable Score scoreOf(H hit) {

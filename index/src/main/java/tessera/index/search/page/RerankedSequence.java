@@ -116,7 +116,11 @@ final class RerankedSequence<H extends Ranked> implements HitSequence<H> {
     if (!relevance.candidates.isEmpty()) {
       NavigableMap<SearchAfter, SortedHit<H>> byPlace = new TreeMap<>();
       leaders.forEach(entry -> byPlace.put(entry.place(), entry));
-      source.candidates().forEach(entry -> byPlace.put(entry.place(), entry));
+      for (int list = 0; list < relevance.candidates.size(); list++) {
+        if (relevance.candidates.get(list).positions().isEmpty()) {
+          source.candidates(list).forEach(entry -> byPlace.put(entry.place(), entry));
+        }
+      }
       raised = List.copyOf(byPlace.tailMap(edge, false).values());
     }
     raised.forEach(into::add);

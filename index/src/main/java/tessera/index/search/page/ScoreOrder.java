@@ -78,6 +78,8 @@ final class ScoreOrder<H extends Ranked> extends AbstractList<SortedHit<H>> {
   /** 1 or 0. */
   private int precedes(int a, int b) {
     long lead = totals[b] - totals[a];
-    return (int) ((lead != 0 ? lead : window.compare(a, b)) >>> (Long.SIZE - 1));
+    // A formula's totals may be so far apart that this overflows.
+    long sign = lead ^ ((totals[b] ^ totals[a]) & (lead ^ totals[b]));
+    return (int) ((lead != 0 ? sign : window.compare(a, b)) >>> (Long.SIZE - 1));
   }
 }

@@ -6,8 +6,8 @@ import static tessera.index.search.relevance.Scores.SIGNALS;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
-import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import tessera.index.search.answer.JsonOutput;
 import tessera.index.search.request.Relevance;
 
@@ -17,25 +17,38 @@ public final class Score {
 
   private final int[] parts;
 
-  Score(int[] parts) {
+  private final double[] numbers;
+
+  /** What a formula made of them. A partition does not know it. */
+  private final double result;
+
+  Score(int[] parts, double[] numbers, double result) {
     this.parts = parts;
+    this.numbers = numbers;
+    this.result = result;
   }
 
   /** Reads back what {@link #encode} gave. */
-  public static Score decode(IntSupplier in, Relevance relevance) {
+  public static Score decode(LongSupplier in, Relevance relevance) {
     int[] parts = new int[Scores.columnCount(relevance)];
-    Arrays.setAll(parts, _ -> in.getAsInt());
-    return new Score(parts);
+    Arrays.setAll(parts, _ -> (int) in.getAsLong());
+    double[] numbers = new double[Scores.numberCount(relevance)];
+    Arrays.setAll(numbers, _ -> Double.longBitsToDouble(Long.reverse(in.getAsLong())));
+    return new Score(parts, numbers, 0);
   }
 
-  public void encode(IntConsumer out) {
+  /** A round number's bits end in zeros, so they are reversed to make a small long. */
+  public void encode(LongConsumer out) {
     for (int part : parts) {
       out.accept(part);
     }
+    for (double number : numbers) {
+      out.accept(Long.reverse(Double.doubleToLongBits(number)));
+    }
   }
 
-  int size() {
-    return parts.length;
+  double number(int index) {
+    return numbers[index];
   }
 
   int part(int column) {
@@ -49,7 +62,11 @@ public final class Score {
     for (int i = 0; i < Scores.COSINES; i++) {
       total += (long) Scores.weightOf(i, relevance) * parts[i];
     }
-    out.raw("{\"score\":").raw(decimal(total));
+    out.raw("{\"score\":");
+    if (relevance.formula.isPresent()) {
+      out.raw(Double.toString(result)).raw(",\"relevance\":");
+    }
+    out.raw(decimal(total));
     for (int i = 0; i < SIGNALS.length; i++) {
       out.raw(",\"").raw(SIGNALS[i].jsonName).raw("\":").raw(decimal(parts[i]));
     }

@@ -20,7 +20,8 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
    * @param window with the keys of {@code best_match}
    */
   public Scores score(Window window, Query query, QueryTerms sought, Relevance relevance) {
-    Scores scores = new Scores(window.ranks(), Scores.columnCount(relevance));
+    Scores scores =
+        new Scores(window.ranks(), Scores.columnCount(relevance), Scores.numberCount(relevance));
     if (window.size() > 0) {
       partsOf(query, sought, relevance).forEach(part -> part.score(window, scores));
     }
@@ -40,6 +41,10 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     }
     relevance.boosts.forEach(boost -> parts.add(new FilterBoost(boost, view, batch, context)));
     relevance.ramps.forEach(ramp -> parts.add(new RampBoost(ramp)));
+    relevance.maps.forEach(map -> parts.add(new ValueBoost(map)));
+    for (int i = 0; i < Scores.numberCount(relevance); i++) {
+      parts.add(new NumberPart(i, relevance.formula.orElseThrow().numbers.get(i)));
+    }
     Similar.Found found = query.found();
     if (found != null && found.vector() != null) {
       parts.add(new CosinePart(query.similar().orElseThrow().field, found.vector()));

@@ -2,7 +2,9 @@ package tessera.index.search.relevance;
 
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.NumericUtils;
 import tessera.index.search.request.Relevance;
+import tessera.index.search.request.ScoreFormula;
 import tessera.index.search.request.Signal;
 
 /**
@@ -22,9 +24,17 @@ public final class Scores {
   private final long[] ranks;
   private final int[][] columns;
 
+  /** The values of the fields that a formula reads. */
+  private final double[][] numbers;
+
+  /** What the formula gave, once there are {@link #totals}. */
+  private double[] results = {};
+
   /** Takes each row's value of the rank field. */
-  Scores(long[] ranks, int columnCount) {
+  Scores(long[] ranks, int columnCount, int numberCount) {
     this.ranks = ranks;
+    numbers = new double[numberCount][];
+    Arrays.setAll(numbers, _ -> new double[ranks.length]);
     columns = new int[columnCount][];
     Arrays.setAll(columns, _ -> new int[ranks.length]);
   }
@@ -33,12 +43,19 @@ public final class Scores {
     return relevance.similarPoints.isPresent() ? COSINES + 1 : COSINES;
   }
 
+  static int numberCount(Relevance relevance) {
+    return relevance.formula.isPresent() ? relevance.formula.get().numbers.size() : 0;
+  }
+
   /** Those that the partitions have sent. */
-  public static Scores of(List<Score> rows, long[] ranks) {
-    Scores scores = new Scores(ranks, rows.isEmpty() ? COSINES : rows.getFirst().size());
+  public static Scores of(List<Score> rows, long[] ranks, Relevance relevance) {
+    Scores scores = new Scores(ranks, columnCount(relevance), numberCount(relevance));
     for (int row = 0; row < ranks.length; row++) {
       for (int i = 0; i < scores.columns.length; i++) {
         scores.columns[i][row] = rows.get(row).part(i);
+      }
+      for (int i = 0; i < scores.numbers.length; i++) {
+        scores.numbers[i][row] = rows.get(row).number(i);
       }
     }
     return scores;
@@ -61,15 +78,21 @@ public final class Scores {
     return columns[COSINES];
   }
 
+  double[] numbers(int index) {
+    return numbers[index];
+  }
+
   public Score row(int row) {
     int[] parts = new int[columns.length];
     for (int i = 0; i < parts.length; i++) {
       parts[i] = columns[i][row];
     }
-    return new Score(parts);
+    double[] own = new double[numbers.length];
+    Arrays.setAll(own, i -> numbers[i][row]);
+    return new Score(parts, own, row < results.length ? results[row] : 0);
   }
 
-  /** Adds what depends on the whole window, and gives each row's score. */
+  /** Adds what depends on the whole window, and gives numbers that sort as the rows' scores do. */
   public long[] totals(Relevance relevance) {
     addRanks();
     long[] totals = new long[ranks.length];
@@ -83,7 +106,31 @@ public final class Scores {
     for (int row = 0; columns.length > COSINES && row < totals.length; row++) {
       totals[row] += pointsFor(cosines()[row], relevance);
     }
+    if (relevance.formula.isPresent()) {
+      results = relevance.formula.get().evaluate(totals.length, name -> columnOf(name, totals));
+      Arrays.setAll(totals, row -> NumericUtils.doubleToSortableLong(results[row]));
+    }
     return totals;
+  }
+
+  private double[] columnOf(ScoreFormula.Source source, long[] sums) {
+    double[] column = new double[sums.length];
+    switch (source) {
+      case ScoreFormula.OfListing(int index) -> column = numbers[index].clone();
+      case ScoreFormula.Parameter(double value) -> Arrays.fill(column, value);
+      case ScoreFormula.OfSignal(Signal signal) -> divide(shares(signal), ONE, column);
+      case ScoreFormula.Sum.BOOSTS -> divide(boosts(), ONE, column);
+      case ScoreFormula.Sum.SIMILAR ->
+          divide(columns.length > COSINES ? cosines() : new int[0], ONE * ONE, column);
+      case ScoreFormula.Sum.RELEVANCE -> Arrays.setAll(column, row -> (double) sums[row] / ONE);
+    }
+    return column;
+  }
+
+  private static void divide(int[] parts, double unit, double[] into) {
+    for (int row = 0; row < parts.length; row++) {
+      into[row] = parts[row] / unit;
+    }
   }
 
   /** Rounded down. */

@@ -57,7 +57,7 @@ public record Also(Condition.Ids ids, Map<BytesRef, Integer> points) {
   }
 
   Candidates asCandidates() {
-    return new Candidates(List.of(new Order.BestMatch()), ids, points.size());
+    return Candidates.bestOf(ids, points.size());
   }
 
   void addTo(Fingerprint fingerprint) {

@@ -3,18 +3,27 @@ package tessera.index.search.request;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The first so many matches in some order, of those that pass a filter. They are scored even if
  * they lie beyond the window.
+ *
+ * @param positions if there are any, its first matches take those instead, and none is scored
  */
-public record Candidates(List<Order> sort, Condition filter, int limit) {
+public record Candidates(List<Order> sort, Condition filter, int limit, List<Integer> positions) {
   /** Of all a request's lists together. */
   public static final int MAX_HITS = 1_000;
 
-  private static final int MAX_LISTS = 4;
+  private static final int MAX_LISTS = 8;
+  private static final int MAX_POSITIONS = 50;
+
+  /** A match may be pinned already, or be a variant of one that is. */
+  private static final int TRIED_FOR_POSITION = 3;
+
   private static final int DEFAULT_LIMIT = 100;
 
   static List<Candidates> readAll(JsonNode list, Query query, Schema schema) {
@@ -24,30 +33,76 @@ public record Candidates(List<Order> sort, Condition filter, int limit) {
     if (list.size() > MAX_LISTS) {
       throw TOO_LARGE.because("may hold up to " + MAX_LISTS);
     }
-    List<Candidates> all = list.valueStream().map(each -> read(each, query, schema)).toList();
-    if (all.stream().mapToInt(Candidates::limit).sum() > MAX_HITS) {
-      throw TOO_LARGE.because("their limits may add up to " + MAX_HITS);
+    return list.valueStream().map(each -> read(each, query, schema)).toList();
+  }
+
+  /** Takes those of {@code candidates} and of the boosts. */
+  static void requireFewEnough(List<Candidates> all) {
+    if (all.size() > MAX_LISTS) {
+      throw TOO_LARGE.because("candidates: may hold up to " + MAX_LISTS + ", with the boosts'");
     }
-    return all;
+    if (!all.isEmpty() && all.stream().mapToInt(Candidates::limit).sum() > MAX_HITS) {
+      throw TOO_LARGE.because("candidates: their limits may add up to " + MAX_HITS);
+    }
+  }
+
+  /** The list of so many matches that a boost brings with it, if it does. */
+  static Optional<Candidates> ofBoost(JsonNode boost, IntFunction<Candidates> list) {
+    JsonNode limit = boost.path("candidates");
+    if (limit.isMissingNode() || limit.isNull()) {
+      return Optional.empty();
+    }
+    RequestBody.require(
+        RequestBody.isInteger(limit, 1, MAX_HITS),
+        "candidates: must be an integer from 1 to " + MAX_HITS);
+    return Optional.of(list.apply(limit.intValue()));
+  }
+
+  static Candidates bestOf(Condition filter, int limit) {
+    return new Candidates(List.of(new Order.BestMatch()), filter, limit, List.of());
+  }
+
+  /** Those that are furthest towards the end that it favours. */
+  static Candidates ofRamp(Ramp ramp, int limit, Schema schema) {
+    boolean descending = (ramp.to().compareTo(ramp.from()) > 0) == (ramp.points() >= 0);
+    List<Order> sort = List.of(new Order.ByValue(ramp.field(), descending, ramp.around()));
+    return new Candidates(
+        Order.simplified(sort, schema), new Condition.All(List.of()), limit, List.of());
+  }
+
+  static Condition conditionOf(JsonNode filter, Schema schema) {
+    return new Condition.All(
+        FilterReader.read(filter, schema).stream().map(FilterReader.Entry::condition).toList());
+  }
+
+  private static List<Integer> positions(JsonNode list) {
+    RequestBody.require(
+        list.isArray() && !list.isEmpty() && list.size() <= MAX_POSITIONS,
+        "must list 1 to " + MAX_POSITIONS + " positions");
+    return list.valueStream().map(Composition::position).toList();
   }
 
   private static Candidates read(JsonNode given, Query query, Schema schema) {
-    RequestBody body = new RequestBody(given, List.of("sort", "filter", "limit"));
-    List<FilterReader.Entry> entries =
-        body.read("filter", filter -> FilterReader.read(filter, schema)).orElse(List.of());
-    Condition own = new Condition.All(entries.stream().map(FilterReader.Entry::condition).toList());
+    RequestBody body = new RequestBody(given, List.of("sort", "filter", "limit", "positions"));
+    Condition own =
+        body.read("filter", filter -> conditionOf(filter, schema))
+            .orElse(new Condition.All(List.of()));
+    List<Integer> positions = body.read("positions", Candidates::positions).orElse(List.of());
     return new Candidates(
         body.read(
                 "sort",
                 keys -> Order.parseAll(keys, field -> query.ringOf(field, List.of(own)), schema))
             .orElse(List.of(new Order.BestMatch())),
         own,
-        body.read("limit", value -> RequestBody.integer(value, 1, MAX_HITS)).orElse(DEFAULT_LIMIT));
+        body.read("limit", value -> RequestBody.integer(value, 1, MAX_HITS))
+            .orElse(positions.isEmpty() ? DEFAULT_LIMIT : TRIED_FOR_POSITION * positions.size()),
+        positions);
   }
 
   void addTo(Fingerprint fingerprint) {
     sort.forEach(key -> fingerprint.add(key.code()));
     filter.addTo(fingerprint);
     fingerprint.add(limit);
+    positions.forEach(fingerprint::add);
   }
 }

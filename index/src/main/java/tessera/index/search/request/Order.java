@@ -90,7 +90,7 @@ public sealed interface Order {
   }
 
   /** A last key that only says what ties go by anyway needs no sorting. */
-  private static List<Order> simplified(List<Order> keys, Schema schema) {
+  static List<Order> simplified(List<Order> keys, Schema schema) {
     if (keys.getLast() instanceof ByValue last && last.isRankOrder(schema)) {
       return keys.size() == 1 ? List.of(new ByRank()) : keys.subList(0, keys.size() - 1);
     }

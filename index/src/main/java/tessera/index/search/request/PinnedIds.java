@@ -1,28 +1,54 @@
 package tessera.index.search.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The listings that a search puts first, whatever its words are.
  *
  * @param ids distinct, as UTF-8, and at least one
+ * @param positions one for each id: see {@link Composition#positions}
  * @param filters the search's own, with its quotes and minus signs, which they must pass
  */
-public record PinnedIds(List<byte[]> ids, Query filters) {
+public record PinnedIds(List<byte[]> ids, List<Integer> positions, Query filters) {
   private static final int MAX_IDS = 100;
 
   static Optional<PinnedIds> read(RequestBody body, Query query) {
-    return body.read("pinned", list -> RequestBody.ids(list, MAX_IDS))
-        .filter(ids -> !ids.isEmpty())
+    return body.read("pinned", PinnedIds::positionsById)
+        .filter(pins -> !pins.isEmpty())
         .map(
-            ids ->
+            pins ->
                 new PinnedIds(
-                    ids.stream().distinct().map(id -> id.getBytes(UTF_8)).toList(),
+                    pins.keySet().stream().map(id -> id.getBytes(UTF_8)).toList(),
+                    List.copyOf(pins.values()),
                     query.withoutWords()));
+  }
+
+  /** In the order of the list, where an id counts the first time. */
+  private static Map<String, Integer> positionsById(JsonNode list) {
+    RequestBody.require(list.isArray(), "must be a list of ids");
+    if (list.size() > MAX_IDS) {
+      throw TOO_LARGE.because("may hold up to " + MAX_IDS + " ids");
+    }
+    Map<String, Integer> pins = new LinkedHashMap<>();
+    for (JsonNode pin : list) {
+      if (pin.hasNonNull("id")) {
+        RequestBody body = new RequestBody(pin, List.of("id", "position"));
+        pins.putIfAbsent(
+            body.read("id", RequestBody::id).orElseThrow(),
+            body.read("position", Composition::position).orElse(Composition.FIRST_FREE));
+      } else {
+        pins.putIfAbsent(RequestBody.id(pin), Composition.FIRST_FREE);
+      }
+    }
+    return pins;
   }
 
   void addTo(Fingerprint fingerprint) {

@@ -24,7 +24,9 @@ final class Preset {
   }
 
   private static ObjectNode membersOf(JsonNode name) {
-    RequestBody.require(RequestBody.string(name).equals("shopper"), "must be \"shopper\"");
+    RequestBody.require(
+        RequestBody.string(name).equals("shopper"),
+        "must be \"shopper\" or a stored preset's name");
     return SHOPPER;
   }
 }

@@ -18,12 +18,14 @@ import tools.jackson.databind.JsonNode;
  * @param around for a point, the value is the distance from its centre
  */
 public record Ramp(Field field, @Nullable Ring around, BigDecimal from, BigDecimal to, int points) {
-  private static final List<String> MEMBERS = List.of("field", "from", "to", "points");
+  private static final List<String> NEEDED = List.of("field", "from", "to", "points");
+  private static final List<String> MEMBERS =
+      List.of("field", "from", "to", "points", "candidates");
 
   static Ramp read(JsonNode ramp, Query query, Schema schema) {
     RequestBody body = new RequestBody(ramp, MEMBERS);
     RequestBody.require(
-        MEMBERS.stream().allMatch(ramp::hasNonNull), "a ramp needs field, from, to and points");
+        NEEDED.stream().allMatch(ramp::hasNonNull), "a ramp needs field, from, to and points");
     Field field =
         body.read("field", name -> RequestBody.field(RequestBody.string(name), schema))
             .orElseThrow();

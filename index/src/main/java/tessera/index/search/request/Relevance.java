@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.index.Refusal;
+import tessera.index.ranking.Ranking;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
@@ -17,8 +18,6 @@ import tools.jackson.databind.JsonNode;
 /** How a search with {@code "sort": "relevance"} scores its best matches. Immutable. */
 public final class Relevance {
   static final String SORT = "relevance";
-  private static final List<String> MEMBERS =
-      List.of("window", "weights", "boosts", "candidates", "scores");
 
   private static final int DEFAULT_WINDOW = 100;
 
@@ -37,6 +36,11 @@ public final class Relevance {
   public final List<Boost> boosts = new ArrayList<>();
 
   public final List<Ramp> ramps = new ArrayList<>();
+
+  public final List<ValuePoints> maps = new ArrayList<>(0);
+
+  /** If present, it gives the score, and the usual sum is just one of its names. */
+  public final Optional<ScoreFormula> formula;
 
   /** The further matches that are scored, with those of the query's {@link Also}. */
   public final List<Candidates> candidates = new ArrayList<>();
@@ -58,7 +62,9 @@ public final class Relevance {
     var _ = body.read("boosts", list -> addBoosts(list, query, schema));
     body.read("candidates", list -> Candidates.readAll(list, query, schema))
         .ifPresent(candidates::addAll);
+    Candidates.requireFewEnough(candidates);
     askedCandidates.addAll(candidates);
+    formula = ScoreFormula.read(body, query, schema);
     query.givenAlso().map(Also::asCandidates).ifPresent(askedCandidates::add);
     query.also().map(Also::asCandidates).ifPresent(candidates::add);
     similarPoints = query.similar().map(similar -> similar.points);
@@ -81,7 +87,7 @@ public final class Relevance {
     if (isAskedFor(body)) {
       return Optional.of(new Relevance(body, query, schema));
     }
-    for (String member : MEMBERS) {
+    for (String member : Ranking.SCORING_MEMBERS) {
       if (body.read(member, value -> value).isPresent()) {
         throw INVALID_REQUEST.because(member + ": needs \"sort\": \"relevance\"");
       }
@@ -119,6 +125,13 @@ public final class Relevance {
     return count;
   }
 
+  /** About what its models take for a window. */
+  long modelSteps() {
+    return formula.isEmpty()
+        ? 0
+        : (long) formula.get().modelSteps() * (window(false) + candidateCount());
+  }
+
   int candidateCount() {
     int count = 0;
     for (Candidates list : candidates) {
@@ -141,6 +154,8 @@ public final class Relevance {
       fingerprint.add(boost.points);
     }
     ramps.forEach(ramp -> ramp.addTo(fingerprint));
+    maps.forEach(map -> map.addTo(fingerprint));
+    formula.ifPresent(own -> own.addTo(fingerprint));
     askedCandidates.forEach(list -> list.addTo(fingerprint));
   }
 
@@ -190,25 +205,43 @@ public final class Relevance {
     if (list.size() > MAX_BOOSTS) {
       throw TOO_LARGE.because("may hold up to " + MAX_BOOSTS);
     }
-    for (JsonNode boost : list) {
+    for (int i = 0; i < list.size(); i++) {
+      JsonNode boost = list.get(i);
       try {
-        if (boost.has("field")) {
-          ramps.add(Ramp.read(boost, query, schema));
-        } else {
-          boosts.add(readBoost(boost, schema));
-        }
+        addBoost(boost, query, schema);
       } catch (Refusal refusal) {
-        throw refusal.at("boost " + (boosts.size() + ramps.size() + 1));
+        throw refusal.at("boost " + (i + 1));
       }
     }
     return list.size();
+  }
+
+  private void addBoost(JsonNode boost, Query query, Schema schema) {
+    if (boost.hasNonNull("values")) {
+      ValuePoints map = ValuePoints.read(boost, schema);
+      maps.add(map);
+      Candidates.ofBoost(boost, limit -> Candidates.bestOf(map.favoured(), limit))
+          .ifPresent(candidates::add);
+    } else if (boost.has("field")) {
+      Ramp ramp = Ramp.read(boost, query, schema);
+      ramps.add(ramp);
+      Candidates.ofBoost(boost, limit -> Candidates.ofRamp(ramp, limit, schema))
+          .ifPresent(candidates::add);
+    } else {
+      boosts.add(readBoost(boost, schema));
+      Candidates.ofBoost(
+              boost,
+              limit ->
+                  Candidates.bestOf(Candidates.conditionOf(boost.get("filter"), schema), limit))
+          .ifPresent(candidates::add);
+    }
   }
 
   private static Boost readBoost(JsonNode boost, Schema schema) {
     RequestBody.require(
         boost.hasNonNull("filter") && boost.hasNonNull("points"),
         "must be an object with filter and points");
-    RequestBody body = new RequestBody(boost, List.of("filter", "points"));
+    RequestBody body = new RequestBody(boost, List.of("filter", "points", "candidates"));
     return new Boost(
         new Query(body, schema, Slice.WHOLE), body.read("points", Relevance::points).orElseThrow());
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
+import tessera.index.ranking.Ranking;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -22,9 +23,17 @@ import tools.jackson.databind.node.ObjectNode;
 final class RequestBody {
   private static final int MAX_NAMES = 1_000;
 
+  /** It has the models that a formula may name. */
+  final Ranking ranking;
+
   private final JsonNode object;
 
   RequestBody(JsonNode object, List<String> known) {
+    this(object, known, Ranking.NONE);
+  }
+
+  RequestBody(JsonNode object, List<String> known, Ranking ranking) {
+    this.ranking = ranking;
     require(object.isObject(), "the body must be a JSON object");
     for (String name : object.propertyNames()) {
       if (!known.contains(name)) {
@@ -34,7 +43,8 @@ final class RequestBody {
     this.object = object;
   }
 
-  private RequestBody(ObjectNode object) {
+  private RequestBody(ObjectNode object, Ranking ranking) {
+    this.ranking = ranking;
     this.object = object;
   }
 
@@ -61,14 +71,14 @@ final class RequestBody {
   /** The same request with just some of its members. */
   RequestBody only(String... names) {
     ObjectNode some = Json.MAPPER.createObjectNode().setAll((ObjectNode) object);
-    return new RequestBody(some.retain(names));
+    return new RequestBody(some.retain(names), ranking);
   }
 
   /** The same request with these members too, where it has none of the name. */
   RequestBody withDefaults(ObjectNode defaults) {
     ObjectNode all = Json.MAPPER.createObjectNode().setAll((ObjectNode) object);
     defaults.forEachEntry((name, usual) -> all.set(name, read(name, own -> own).orElse(usual)));
-    return new RequestBody(all);
+    return new RequestBody(all, ranking);
   }
 
   Optional<Projection> fields(Schema schema) {

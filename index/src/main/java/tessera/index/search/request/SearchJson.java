@@ -33,6 +33,7 @@ public final class SearchJson {
           "sort",
           "highlight",
           "weights",
+          "spread",
           "boosts");
 
   private final byte[] json;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Projection;
+import tessera.index.ranking.Ranking;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -38,6 +39,10 @@ public final class SearchRequest {
           "boosts",
           "candidates",
           "scores",
+          ScoreFormula.MEMBER,
+          ScoreFormula.PARAMS,
+          "rules",
+          "spread",
           "pinned",
           "distinct",
           "count_distinct",
@@ -70,6 +75,7 @@ public final class SearchRequest {
   private static final int LIGHT_OFFSET = 2_000;
   private static final int LIGHT_NEAR_WORDS = 16;
   private static final int LIGHT_VALUES = 200;
+  private static final int LIGHT_MODEL_STEPS = 1_000_000;
 
   public final Query query;
   public final List<Order> sort;
@@ -78,6 +84,11 @@ public final class SearchRequest {
   public final Optional<Relevance> relevance;
 
   public final Optional<PinnedIds> pins;
+
+  /** Whether some hits are put before the others: those that are pinned, or fill slots. */
+  public final boolean hasPins;
+
+  public final Optional<Composition> composition;
 
   /** The field of which no two hits share a value. */
   public final Optional<Field> distinct;
@@ -144,6 +155,11 @@ public final class SearchRequest {
     distinct = body.read("distinct", name -> distinctField(name, schema));
     offset = body.read("offset", value -> RequestBody.integer(value, 0, MAX_OFFSET)).orElse(0);
     limit = body.read("limit", value -> RequestBody.integer(value, 0, MAX_LIMIT)).orElse(20);
+    composition = Composition.read(body, pins, relevance, limit, schema);
+    hasPins =
+        pins.isPresent() || (composition.isPresent() && !composition.get().positions().isEmpty());
+    var _ = body.read("rules", RequestBody::flag);
+    var _ = ScoreFormula.paramsIn(body);
     keyTypes = schema.analysis().isExtended() ? keyTypesOf(sort) : 0;
     variesByRelease =
         query.variesByRelease(schema) || (relevance.isPresent() && !query.words().isEmpty());
@@ -180,13 +196,18 @@ public final class SearchRequest {
    * @throws Refusal naming the member and the cause
    */
   public static SearchRequest parse(JsonNode body, Schema schema) {
-    return parse(body, schema, false);
+    return parse(body, schema, Ranking.NONE, false);
+  }
+
+  /** The same for a search that may name a snapshot's models, after {@link Ranking#spellOut}. */
+  public static SearchRequest parse(JsonNode body, IndexView view) {
+    return parse(body, view.schema(), view.ranking(), false);
   }
 
   /** The same, given {@link #isId}. */
-  public static SearchRequest parse(JsonNode body, Schema schema, boolean isId) {
-    return new SearchRequest(
-        Similar.spellOut(Preset.spellOut(new RequestBody(body, MEMBERS))), schema, isId);
+  public static SearchRequest parse(JsonNode body, Schema schema, Ranking ranking, boolean isId) {
+    RequestBody given = Preset.spellOut(new RequestBody(body, MEMBERS, ranking));
+    return new SearchRequest(ScoreFormula.spellOut(Similar.spellOut(given)), schema, isId);
   }
 
   /**
@@ -221,6 +242,7 @@ public final class SearchRequest {
         || relevance
             .filter(scoring -> scoring.window(false) + scoring.candidateCount() > LIGHT_WINDOW)
             .isPresent()
+        || relevance.filter(scoring -> scoring.modelSteps() > LIGHT_MODEL_STEPS).isPresent()
         || query.valueCount() + relevance.map(Relevance::valueCount).orElse(0) > LIGHT_VALUES
         || (query.matchOptions().admitsNear() && query.words().size() > LIGHT_NEAR_WORDS);
   }
@@ -273,7 +295,14 @@ public final class SearchRequest {
   }
 
   private boolean isOrderedByMatching() {
-    return sort.getLast() instanceof Order.BestMatch || distinct.isPresent();
+    return sort.getLast() instanceof Order.BestMatch
+        || distinct.isPresent()
+        || composition.isPresent();
+  }
+
+  /** The field whose values {@code spread} counts. */
+  public Optional<Field> spreadField() {
+    return composition.flatMap(Composition::spread).map(Composition.Spread::field);
   }
 
   /** Whether the hits are just the matches in order of one key. */
@@ -281,9 +310,12 @@ public final class SearchRequest {
     return keyCount() == 1 && distinct.isEmpty();
   }
 
-  /** How many keys put a hit in its place. Its pin and its score are one each. */
+  /** How many keys put a hit in its place. Its pin, its score and its position are one each. */
   public int keyCount() {
-    return sort.size() + (relevance.isPresent() ? 1 : 0) + (pins.isPresent() ? 1 : 0);
+    return sort.size()
+        + (relevance.isPresent() ? 1 : 0)
+        + (hasPins ? 1 : 0)
+        + (composition.isPresent() ? 1 : 0);
   }
 
   public long fingerprint() {
@@ -302,6 +334,7 @@ public final class SearchRequest {
     fingerprint.add(distinct.map(Field::name).orElse("").hashCode());
     relevance.ifPresent(scoring -> scoring.addTo(fingerprint));
     pins.ifPresent(pinned -> pinned.addTo(fingerprint));
+    composition.ifPresent(page -> page.addTo(fingerprint));
     return fingerprint.value();
   }
 
@@ -330,7 +363,7 @@ public final class SearchRequest {
     return types.value();
   }
 
-  private static Field distinctField(JsonNode name, Schema schema) {
+  static Field distinctField(JsonNode name, Schema schema) {
     Field field = RequestBody.fieldOrAttribute(RequestBody.string(name), schema);
     if (field.type() == FieldType.TEXT
         || field.type() == FieldType.ID

@@ -42,7 +42,7 @@ class HeadlineMatcherTest {
       splitter.add(new BytesRef(value), true);
     }
     splitter.add(new BytesRef(brand == null ? "" : brand), false);
-    Scores scores = new Scores(new long[1], Scores.COSINES);
+    Scores scores = new Scores(new long[1], Scores.COSINES, 0);
 
     new HeadlineMatcher(query.replace("*", ""), query.endsWith("*"), Schema.listings().analysis())
         .score(tokens, scores, 0);

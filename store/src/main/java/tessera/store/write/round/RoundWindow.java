@@ -39,6 +39,7 @@ final class RoundWindow {
         ? 0
         : (long) config.schema().length()
             + Objects.requireNonNullElse(config.nextSchema(), "").length()
-            + config.synonyms().json().length();
+            + config.synonyms().json().length()
+            + config.storedRanking().sizeBytes();
   }
 }

@@ -1,0 +1,101 @@
+package tessera.verify.oracle;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tessera.index.schema.Schema;
+import tools.jackson.databind.JsonNode;
+
+/** What {@code spread} and positions make of the first hits. */
+record Composing(JsonNode request, Schema schema) {
+  /** The ids of {@code pinned}, each once. */
+  static List<String> pinnedIds(JsonNode request) {
+    return request.path("pinned").valueStream().map(Composing::idOf).distinct().toList();
+  }
+
+  boolean movesHits() {
+    return request.has("spread") || positions().stream().anyMatch(position -> position > 0);
+  }
+
+  /** Takes all the hits in their order, and gives each of the first its new index. */
+  List<Placed> compose(List<Placed> hits) {
+    List<Integer> positions = positions();
+    int depth =
+        Math.max(
+            request.has("spread") ? request.at("/spread/depth").asInt(200) : 0,
+            positions.stream().reduce(0, Math::max) + positions.size());
+    List<Placed> left = new ArrayList<>(hits.subList(0, Math.min(depth, hits.size())));
+    List<Placed> pinned = left.stream().filter(hit -> hit.pin() != Placed.UNPINNED).toList();
+    left.subList(0, pinned.size()).clear();
+    TreeMap<Integer, Placed> byPlace = new TreeMap<>();
+    Stream.concat(
+            pinned.stream().filter(hit -> positions.get(hit.pin()) > 0),
+            pinned.stream().filter(hit -> positions.get(hit.pin()) == 0))
+        .forEach(hit -> byPlace.put(firstFree(positions.get(hit.pin()) - 1, byPlace), hit));
+    // Those that came in though the cap was reached do not count.
+    TreeMap<Integer, Placed> counted = new TreeMap<>(byPlace);
+    for (int place = 0; !left.isEmpty(); place++) {
+      place = firstFree(place, byPlace);
+      int allowed = firstAllowed(left, place, counted);
+      byPlace.put(place, left.remove(Math.max(allowed, 0)));
+      if (allowed >= 0) {
+        counted.put(place, byPlace.get(place));
+      }
+    }
+    List<Placed> composed = new ArrayList<>();
+    byPlace.values().forEach(hit -> composed.add(hit.at(composed.size())));
+    composed.addAll(hits.subList(composed.size(), hits.size()));
+    return composed;
+  }
+
+  private int firstAllowed(List<Placed> left, int place, TreeMap<Integer, Placed> counted) {
+    if (!request.has("spread")) {
+      return 0;
+    }
+    int per = request.at("/spread/per").asInt(Math.max(1, request.path("limit").asInt(20)));
+    int start = place / per * per;
+    var groups = new Groups(Json.object().set("distinct", request.at("/spread/field")), schema);
+    List<Object> shown =
+        counted.subMap(start, start + per).values().stream()
+            .map(hit -> groups.groupOf(hit.match().item()))
+            .toList();
+    for (int i = 0; i < left.size(); i++) {
+      Object group = groups.groupOf(left.get(i).match().item());
+      if (Collections.frequency(shown, group) < request.at("/spread/max").intValue()) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private static int firstFree(int from, TreeMap<Integer, Placed> byPlace) {
+    return Stream.iterate(Math.max(from, 0), place -> place + 1)
+        .filter(place -> !byPlace.containsKey(place))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** By {@link Placed#pin}. It is 0 for a pin that names none. */
+  private List<Integer> positions() {
+    List<Integer> positions = new ArrayList<>();
+    for (String id : pinnedIds(request)) {
+      request
+          .path("pinned")
+          .valueStream()
+          .filter(pin -> Objects.equals(idOf(pin), id))
+          .limit(1)
+          .forEach(pin -> positions.add(pin.path("position").asInt(0)));
+    }
+    for (JsonNode list : request.path("candidates")) {
+      list.path("positions").forEach(position -> positions.add(position.intValue()));
+    }
+    return positions;
+  }
+
+  private static String idOf(JsonNode pin) {
+    return (pin.isObject() ? pin.path("id") : pin).asString();
+  }
+}

@@ -1,0 +1,72 @@
+package tessera.verify.oracle;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tessera.index.text.Plurals;
+import tessera.index.text.Tokens;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a snapshot's stored presets, rules and models add to a search. */
+final class StoredRankings {
+  /** Under this member a search is given the models. */
+  static final String MODELS = "$models";
+
+  private static final List<String> OF_RELEVANCE =
+      List.of("score", "scores", "window", "weights", "boosts", "candidates");
+
+  private StoredRankings() {}
+
+  static JsonNode apply(JsonNode stored, JsonNode sent) {
+    if (stored.isEmpty()) {
+      return sent;
+    }
+    ObjectNode search = sent.deepCopy().asObject();
+    JsonNode preset = stored.path("presets").path(sent.path("preset").asString("")).deepCopy();
+    if (preset.isObject()) {
+      if (sent.has("sort") && !Scoring.isAskedFor(sent)) {
+        preset.asObject().remove(OF_RELEVANCE);
+      }
+      search.remove("preset");
+      preset.forEachEntry(search::putIfAbsent);
+      preset.path("params").forEachEntry(search.withObjectProperty("params")::putIfAbsent);
+    }
+    if (search.path("rules").asBoolean(true)) {
+      List<String> words = wordsOf(search.path("q").asString(""));
+      stored
+          .path("rules")
+          .propertyStream()
+          .sorted(Map.Entry.comparingByKey())
+          .map(Map.Entry::getValue)
+          .filter(rule -> isSetOff(rule, words))
+          .forEach(rule -> add(rule, search));
+    }
+    return search.set(MODELS, stored.path("models"));
+  }
+
+  private static boolean isSetOff(JsonNode rule, List<String> words) {
+    return triggers(rule, "q").anyMatch(words::equals)
+        || triggers(rule, "contains").anyMatch(own -> Collections.indexOfSubList(words, own) >= 0);
+  }
+
+  private static Stream<List<String>> triggers(JsonNode rule, String member) {
+    return Json.values(rule.path(member)).stream().map(text -> wordsOf(text.stringValue()));
+  }
+
+  private static List<String> wordsOf(String q) {
+    String wanted = q.replaceAll("(^|\\s)-(\"[^\"]*\"|\\p{L}\\S*)", "$1");
+    return Tokens.of(wanted).stream().map(Plurals::fold).toList();
+  }
+
+  private static void add(JsonNode rule, ObjectNode search) {
+    boolean isScored = Scoring.isAskedFor(Search.speltOut(search));
+    for (String list : isScored ? List.of("pinned", "boosts", "candidates") : List.of("pinned")) {
+      rule.path(list).forEach(each -> search.withArrayProperty(list).add(each));
+    }
+    if (rule.has("filter")) {
+      search.withObjectProperty("filter").withArrayProperty("$and").add(rule.get("filter"));
+    }
+  }
+}

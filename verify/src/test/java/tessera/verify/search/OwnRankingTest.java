@@ -1,0 +1,165 @@
+package tessera.verify.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.index.Refusal;
+import tessera.index.ranking.EntryKind;
+import tessera.index.schema.Schema;
+import tessera.store.config.Config;
+import tessera.store.config.ConfigChange;
+import tessera.store.config.Formats;
+import tessera.store.config.Limits;
+import tools.jackson.databind.JsonNode;
+
+/** Formulas, presets, rules and composed pages, on listings few enough to work out the answers. */
+class OwnRankingTest extends ShopFixture {
+  private static final String CHAIRS = "'q':'chair','limit':6,";
+  private static final String CHEAP_MODEL =
+      "'models':{'cheap':{'features':1,'base':1,'trees':[[[0,20,false],5,0]]}}";
+
+  @Override
+  Schema schema() {
+    return Schema.listings()
+        .with(json("'place':{'type':'point'},'specs':{'type':'attributes'}").toString());
+  }
+
+  @BeforeEach
+  void fill() {
+    putMany(120, "big", "'title':'oak chair','seller':'big','popularity':9,'price':50");
+    put("a", "'title':'oak chair','seller':'a','popularity':3,'price':10.5,'place':[0,1]");
+    put("b", "'title':'oak chair','seller':'b','popularity':2,'specs':{'size':['S','M']}");
+    put("c", "'title':'oak chair','seller':'c','popularity':1,'price':20,'tags':'ad'");
+    put("lamp", "'title':'lamp','seller':'c'");
+  }
+
+  @Test
+  void aFormulaOrdersTheWindow() {
+    JsonNode answer =
+        answer(
+            CHAIRS
+                + "'window':200,'scores':true,'params':{'k':2},"
+                + "'score':'if(exists(price), params.k * 100 / price, -1) - 3 * -2'");
+    assertThat(answer.path("hits").findValuesAsString("id")).startsWith("a", "c", "big0");
+    assertThat(answer.at("/scores/1/score").doubleValue()).isEqualTo(16);
+    assertThat(answer.at("/scores/1/relevance").doubleValue()).isEqualTo(160);
+  }
+
+  @Test
+  void aPointIsItsDistanceAndWhatIsNoNumberComesLast() {
+    JsonNode answer =
+        answer(
+            "'q':'chair','filter':{'place':{'near':[0,0]}},'score':'floor(place)','scores':true");
+    assertThat(answer.at("/scores/0/score").doubleValue()).isEqualTo(111);
+    assertThat(ids("'filter':{'id':['a','b','c']},'score':'sqrt(price - 15) - 1e308'"))
+        .containsExactly("c", "a", "b");
+  }
+
+  @Test
+  void aBoostOfValuesBringsItsOwnCandidates() {
+    String boost = CHAIRS + "'sort':'relevance','scores':true,'boosts':[{'field':'specs.size',";
+    assertThat(ids(boost + "'values':{'M':900}}]")).doesNotContain("b");
+    JsonNode answer = answer(boost + "'values':{'S':100,'M':900},'candidates':5}]");
+    assertThat(answer.at("/hits/0/id").stringValue()).isEqualTo("b");
+    assertThat(answer.at("/scores/0/boosts").intValue()).isEqualTo(900);
+  }
+
+  @Test
+  void spreadCapsASellerWhileThereAreOthers() {
+    assertThat(ids(CHAIRS + "'spread':{'field':'seller','max':2}"))
+        .containsExactly("big0", "big1", "a", "b", "c", "big10");
+    assertThat(ids("'q':'chair','limit':3,'offset':3,'spread':{'field':'seller','max':2}"))
+        .containsExactly("big10", "big100", "b");
+  }
+
+  @Test
+  void pinsAndCandidatesTakePositions() {
+    assertThat(
+            ids(
+                CHAIRS
+                    + "'sort':'relevance','pinned':[{'id':'lamp','position':3},'b'],"
+                    + "'candidates':[{'filter':{'tags':'ad'},'positions':[5,6]}]"))
+        .containsExactly("b", "big0", "lamp", "big1", "c", "big10");
+  }
+
+  @Test
+  void aPresetAndARuleChangeTheSameRequest() {
+    String search = CHAIRS + "'preset':'arm','params':{'unused':1}";
+    catalogue.setRanking(json("'presets':{'arm':{'preset':'shopper'}}"));
+    assertThat(ids(search)).startsWith("big0");
+    catalogue.setRanking(
+        json(
+            CHEAP_MODEL
+                + ",'presets':{'arm':{'window':200,'score':'models.cheap(price)'}},"
+                + "'rules':{'sale':{'contains':'Chairs','pinned':['lamp'],"
+                + "'filter':{'$not':{'seller':'a'}}}}"));
+    assertThat(ids(search)).startsWith("lamp", "c", "big0");
+    assertThat(ids(search + ",'rules':false")).startsWith("a", "c", "big0");
+    assertThat(ids(search + ",'sort':'price:desc'")).startsWith("lamp", "big0");
+    assertThat(ids("'q':'oak -chair','preset':'shopper'")).isEmpty();
+  }
+
+  @Test
+  void nothingIsStoredThatWouldGetSearchesRefused() {
+    Config empty = new Config(schema().toJson(), Limits.DEFAULT);
+    Config stored =
+        change(CHEAP_MODEL + ",'presets':{'p':{'score':'models.cheap(price) - place'}}")
+            .applyTo(empty, 7);
+    assertThat(stored.takesSeqAfter(empty)).isTrue();
+    assertThat(change(CHEAP_MODEL).applyTo(stored, 8)).isSameAs(stored);
+    assertThat(change("'presets':{'p':null}").applyTo(stored, 8).storedRanking().entries())
+        .containsOnlyKeys("models.cheap");
+    assertNotStored("'models':{'cheap':null}", stored, "presets.p: score: no model \"cheap\"");
+    assertNotStored("'presets':{'q':{'score':'sold'}}", stored, "presets.q: score: field \"sold\"");
+    assertNotStored("'presets':{'q':{'preset':'p'}}", stored, "presets.q: preset: may only be");
+    assertNotStored("'presets':{'shopper':{}}", stored, "presets: the name \"shopper\" must be");
+    assertNotStored("'rules':{'r':{'pinned':['a']}}", stored, "rules.r: needs q or contains");
+    assertNotStored("'rules':{'r':{'q':'a','boosts':[1]}}", stored, "rules.r: boosts: boost 1");
+    assertNotStored(CHEAP_MODEL, empty.withFormats(Formats.PREVIOUS), "a stored preset, model");
+    var toKeyword =
+        new ConfigChange.Reindex(json("'fields':{'price':{'type':'keyword'}}").toString());
+    assertThatThrownBy(() -> toKeyword.applyTo(stored, 8)).hasMessageStartingWith("presets.p:");
+  }
+
+  @Test
+  void refusalsSayWhereAndWhy() {
+    assertRefused("'score':'price +'", "score: expected a number, a name or \"(\" at character 8");
+    assertRefused("'score':'price 2'", "score: expected an operator at character 7");
+    assertRefused("'score':'pow(2)'", "score: pow takes 2 arguments");
+    assertRefused("'score':'now(1)'", "score: unknown function \"now\"");
+    assertRefused("'score':'params.k'", "score: params has no \"k\"");
+    assertRefused("'score':'1','sort':'price:asc'", "score: needs \"sort\": \"relevance\"");
+    assertRefused(
+        "'score':'brand'", "score: field \"brand\": is not a number or a time; give it a boost");
+    for (String tooLong : List.of("(".repeat(40), "-".repeat(40), "1+".repeat(300))) {
+      assertRefused(
+          "'score':'" + tooLong + "1'", "score: may have up to 256 operands, nested 32 deep");
+    }
+    assertRefused("'spread':{'field':'seller'}", "spread: must be an object with field and max");
+  }
+
+  @Test
+  void aCursorIsOfOneRanking() {
+    String formula = "'score':'params.k * price','params':{'k':%s}";
+    assertCursorIsNotShared(formula.formatted(1), formula.formatted(2));
+    assertCursorIsNotShared("'score':'price'", "'score':'-price'");
+    String values = "'sort':'relevance','boosts':[{'field':'seller','values':{'a':%d,'b':%d}}]";
+    assertCursorIsNotShared(values.formatted(1, 2), values.formatted(2, 1));
+    String spread = "'spread':{'field':'seller','max':2},'limit':";
+    assertCursorIsNotShared(spread + 5, spread + 6);
+    assertCursorIsNotShared("'pinned':[{'id':1,'position':2}]", "'pinned':[{'id':1,'position':3}]");
+  }
+
+  private static ConfigChange change(String members) {
+    return new ConfigChange.SetRanking(EntryKind.takeChanges(json(members)), null);
+  }
+
+  private static void assertNotStored(String members, Config config, String message) {
+    assertThatThrownBy(() -> change(members).applyTo(config, 9))
+        .isInstanceOf(Refusal.class)
+        .hasMessageStartingWith(message);
+  }
+}
