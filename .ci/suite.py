@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs the tests of a finished build, each job in a JVM and a network namespace of its own.
 
-bin/test builds, and then calls this. A job is one class, or a few short ones that only compute. All suites start
-together, the longest jobs first. Each class's time is printed, and the output is kept in target/tests.
+bin/test builds, and then calls this. A job is one class, or a few short ones that only compute. The longest jobs
+start first, and those with real clusters once the others leave them room. Each class's time is printed, and the output is
+kept in target/tests.
 """
 import argparse
 import os
@@ -12,12 +13,15 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from enum import Enum
 from math import ceil
 from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
+
+from processors import busy_share, own_share
 
 ROOT = Path(__file__).resolve().parent.parent
 LOGS = ROOT / "target" / "tests"
@@ -29,6 +33,10 @@ UNKNOWN_S = 60
 CLASSES_IN_A_BUNDLE = 10
 KEEPS_TIME = re.compile(r"Timeout|nanoTime|Thread\.sleep")
 SHOWN_CHARS = 30_000
+SUMMARY_CHARS = 8000
+# A cluster that is short of processors rightly changes its primary, which its test does not expect.
+ROOM_FOR_A_CLUSTER = 0.6
+CORES_FOR_A_CLUSTER_ON_A_BUSY_MACHINE = 8
 ISOLATED = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 QUICK_OF_CLUSTERS = re.compile(r"\b(ApiContractIT|PartitionedAnswersIT)\b")
 NOT_QUICK = re.compile(r"\bWeakeningTest\b|^models$")
@@ -37,8 +45,7 @@ NOT_QUICK = re.compile(r"\bWeakeningTest\b|^models$")
 class Pool(Enum):
     """The value is the number of cores for each job that runs at once."""
 
-    # With more at once, the tests of overload starve each other, and the whole run is bound by the processors anyway.
-    CLUSTERS = 6
+    CLUSTERS = 4
     TIMED = 8
     # These keep no time, so they get only the cycles that the others leave.
     COMPUTING = 3
@@ -139,8 +146,8 @@ def times_of(result: Result) -> dict[str, float]:
 
 def run(job: Job) -> Result:
     start = time.monotonic()
-    with log_of(job.name).open("w") as log:
-        process = subprocess.Popen(job.command, cwd=job.directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+    with log_of(job.name).open("w") as log, own_share(job.name, job.pool is Pool.COMPUTING) as enter:
+        process = subprocess.Popen([*enter, *job.command], cwd=job.directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         try:
             status = process.wait(LIMIT_S)
         except subprocess.TimeoutExpired:
@@ -159,6 +166,36 @@ def run(job: Job) -> Result:
     return result
 
 
+def run_all(jobs: list[Job]) -> list[Result]:
+    workers = {pool: ThreadPoolExecutor(max(1, CORES // pool.value)) for pool in Pool}
+    others = [workers[job.pool].submit(run, job) for job in jobs if job.pool is not Pool.CLUSTERS]
+    clusters: list[Future[Result]] = []
+    for job in jobs:
+        if job.pool is Pool.CLUSTERS:
+            await_room(others, clusters)
+            clusters.append(workers[job.pool].submit(run, job))
+    return [started.result() for started in others + clusters]
+
+
+def await_room(others: Sequence[Future[Result]], clusters: Sequence[Future[Result]]) -> None:
+    """Priorities cannot protect a cluster: cores share their halves, and a host may slow a whole busy machine."""
+    while not all(started.done() for started in [*others, *clusters]):
+        has_room = busy_share(3) < ROOM_FOR_A_CLUSTER
+        running = sum(not started.done() for started in clusters)
+        if all(started.done() for started in others) and running < CORES // CORES_FOR_A_CLUSTER_ON_A_BUSY_MACHINE:
+            return
+        if has_room and running < CORES // Pool.CLUSTERS.value and all(each.running() or each.done() for each in others):
+            return
+
+
+def summary(result: Result, chars: int) -> str:
+    """What failed and where, for those who are shown only the end of the output."""
+    text = result.log.read_text(errors="replace")
+    failures = text.rpartition("\nFailures (")[2] if "\nFailures (" in text else text[-chars:]
+    lines = [line.strip()[:400] for line in failures.splitlines() if not re.match(r" *(MethodSource|java\.base/|\[ +\d+ |$)", line)]
+    return f"\n==== {result.name}, in short\n" + "\n".join(lines)[:chars]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--quick", action="store_true", help="the pre-check: few seeds and clusters, and no weakening is played")
@@ -168,7 +205,7 @@ def main() -> int:
              (line.split() for line in TIMES.read_text().splitlines() if not line.startswith("#"))}
     options = ["-Dtessera.quick=true"] if arguments.quick else []
     jobs = [job for pom in sorted(ROOT.glob("*/pom.xml")) for job in jobs_of(pom.parent, times, options, not arguments.only)]
-    jobs.append(Job("known-issues", Pool.CLUSTERS, ROOT, ["nice", "known-issues/run"]))
+    jobs.append(Job("known-issues", Pool.CLUSTERS, ROOT, ["known-issues/run", "--jobs=2"]))
     jobs.append(Job("models", Pool.COMPUTING, ROOT, ["nice", "experiments/followers/check"]))
     if len({job.name for job in jobs}) < len(jobs):
         sys.exit("two test classes of one module have the same name")
@@ -180,14 +217,16 @@ def main() -> int:
 
     LOGS.mkdir(parents=True, exist_ok=True)
     start = time.monotonic()
-    workers = {pool: ThreadPoolExecutor(max(1, CORES // pool.value)) for pool in Pool}
-    results = [started.result() for started in [workers[job.pool].submit(run, job) for job in jobs]]
+    results = run_all(jobs)
     took = sorted(((seconds, name) for result in results for name, seconds in times_of(result).items()), reverse=True)
     (LOGS / "times.txt").write_text("".join(f"{seconds:.0f} {name}\n" for seconds, name in took))
     for result in results:
         if result.is_failure or result.name == "known-issues":
             print(f"\n==== {result.name}, the end of {result.log}\n{result.log.read_text(errors='replace')[-SHOWN_CHARS:]}")
     failures = [result.name for result in results if result.is_failure]
+    for result in results:
+        if result.is_failure:
+            print(summary(result, SUMMARY_CHARS // len(failures)))
     print(f"\n{len(jobs)} jobs took {time.monotonic() - start:.0f} s. Failed: {', '.join(failures) or 'none'}")
     print(f"{sum(result.passed for result in results)} passed, {sum(result.failed for result in results)} failed, "
           f"{sum(result.skipped for result in results)} skipped")

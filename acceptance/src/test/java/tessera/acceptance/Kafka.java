@@ -142,6 +142,8 @@ final class Kafka implements AutoCloseable {
             List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-Xmx768m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
                 "-cp",
                 BUILT + "/kafka-itself/*",
                 main));
