@@ -1,5 +1,6 @@
 package tessera.server.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT_ENCODING;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import io.netty.buffer.ByteBuf;
@@ -27,6 +28,9 @@ public final class Exchange implements Requester {
       Problem.of(OVERLOADED, "this node is sent more reads than it can answer").toResponse();
 
   private static final long SLOW_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** It takes about a millisecond, for which the loop's other shoppers wait. */
+  private static final int MOST_COMPRESSED_ON_A_LOOP = 128 << 10;
 
   private final Connection connection;
   private final HttpRequest head;
@@ -203,6 +207,9 @@ public final class Exchange implements Requester {
     if (origin != null) {
       sent = sent.withHeader("access-control-allow-origin", origin).withHeader("vary", "origin");
     }
+    if (isWorthCompressing(sent) && takesGzip()) {
+      sent = sent.gzipped();
+    }
     ByteBuf encoded =
         sent.encode(connection.allocator(), persistence, withBody, System.nanoTime() - startNanos);
     if (connection.loop().inEventLoop()) {
@@ -212,6 +219,15 @@ public final class Exchange implements Requester {
         .writeSoon(() -> connection.respond(this, code, encoded, persistence))) {
       encoded.release();
     }
+  }
+
+  private boolean isWorthCompressing(Response response) {
+    return response.length() >= Gzip.FEWEST_BYTES
+        && (response.length() <= MOST_COMPRESSED_ON_A_LOOP || !connection.loop().inEventLoop());
+  }
+
+  boolean takesGzip() {
+    return head.headers().contains(ACCEPT_ENCODING) && Gzip.isAmong(listed("accept-encoding"));
   }
 
   /** Answers with the future's value or failure, which is put into words on the event loop. */

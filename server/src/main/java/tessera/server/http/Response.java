@@ -44,6 +44,11 @@ public final class Response {
     return new Response(head.with(name, value), code, bytes, length);
   }
 
+  Response gzipped() {
+    byte[] packed = Gzip.whole(bytes, length);
+    return new Response(head.gzipped(), code, packed, packed.length);
+  }
+
   public int length() {
     return length;
   }

@@ -59,6 +59,11 @@ final class ResponseHead {
     return new ResponseHead(status, more);
   }
 
+  /** It needs no {@code Vary}, since no cache keeps it. */
+  ResponseHead gzipped() {
+    return with("content-encoding", "gzip");
+  }
+
   int maxBytes() {
     return encoded.length + MAX_FRAMING_BYTES;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
 
 /** An answer that is sent in pieces, from the event loop, and then either finished or cut. */
 public final class ResponseStream {
@@ -14,17 +15,36 @@ public final class ResponseStream {
   private final Exchange exchange;
   private final ResponseHead.Persistence persistence;
 
+  private final @Nullable Gzip gzip;
+
+  /** The first {@code length} of some bytes, and what they are deflated to if the client wants. */
+  public static final class Piece {
+    private final byte[] plain;
+    private final int length;
+    private final byte @Nullable [] deflated;
+
+    private Piece(byte[] plain, int length, byte @Nullable [] deflated) {
+      this.plain = plain;
+      this.length = length;
+      this.deflated = deflated;
+    }
+  }
+
   /** Writes the head. */
   ResponseStream(Connection connection, Channel channel, Exchange exchange, String contentType) {
     this.connection = connection;
     this.channel = channel;
     this.exchange = exchange;
     persistence = exchange.takesChunks() ? exchange.persistence() : ResponseHead.Persistence.CLOSE;
-    ByteBuf head = channel.alloc().ioBuffer();
+    gzip = exchange.takesGzip() ? new Gzip() : null;
+    ResponseHead plain = ResponseHead.of(200, contentType);
+    ResponseHead head = gzip == null ? plain : plain.gzipped();
     var _ =
         channel.write(
-            ResponseHead.of(200, contentType)
-                .writeStreamed(exchange.takesChunks(), persistence, head));
+            head.writeStreamed(exchange.takesChunks(), persistence, channel.alloc().ioBuffer()));
+    if (gzip != null) {
+      write(Gzip.HEADER);
+    }
   }
 
   /** Whether the client is keeping up. Sending when it is not only fills memory. */
@@ -34,14 +54,23 @@ public final class ResponseStream {
 
   /** Sends a copy of the first {@code length} bytes. */
   public void send(byte[] bytes, int length) {
-    queue(bytes, length);
+    queue(prepare(bytes, length));
     flush();
   }
 
-  /** The first half of {@link #send}, after which the bytes may be reused. */
-  public void queue(byte[] bytes, int length) {
-    if (length > 0) {
-      var _ = channel.write(frame(bytes, length));
+  /** Any thread may do this, the costly part of sending. The bytes must stay until it is queued. */
+  public Piece prepare(byte[] bytes, int length) {
+    return new Piece(
+        bytes, length, gzip == null || length == 0 ? null : Gzip.deflate(bytes, length));
+  }
+
+  /** Its bytes may then be reused. It leaves at the next {@link #flush}. */
+  public void queue(Piece piece) {
+    if (gzip != null && piece.deflated != null) {
+      gzip.count(piece.plain, piece.length);
+      write(piece.deflated);
+    } else if (piece.length > 0) {
+      var _ = channel.write(frame(piece.plain, piece.length));
     }
   }
 
@@ -56,6 +85,9 @@ public final class ResponseStream {
 
   /** Ends the answer as a whole one. */
   public void finish() {
+    if (gzip != null) {
+      write(gzip.trailer());
+    }
     connection.finishStream(exchange, frame(new byte[0], 0), persistence);
   }
 
@@ -64,6 +96,10 @@ public final class ResponseStream {
    */
   public void cut(Problem cause) {
     connection.cutStream(exchange, cause);
+  }
+
+  private void write(byte[] bytes) {
+    var _ = channel.write(frame(bytes, bytes.length));
   }
 
   private ByteBuf frame(byte[] bytes, int length) {

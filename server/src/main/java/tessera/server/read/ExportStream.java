@@ -119,7 +119,8 @@ final class ExportStream {
     Runnable next;
     try {
       AnswerBuffer slice = lines.nextSlice(read, this::coverMemory);
-      next = () -> deliver(slice);
+      ResponseStream.Piece piece = stream().prepare(slice.json().bytes(), slice.length());
+      next = () -> deliver(piece);
     } catch (Throwable failure) {
       next = () -> interrupt(failure);
     }
@@ -128,7 +129,7 @@ final class ExportStream {
     }
   }
 
-  private void deliver(AnswerBuffer slice) {
+  private void deliver(ResponseStream.Piece slice) {
     state = State.BETWEEN_SLICES;
     if (cutIfKeyIsRevoked()) {
       return;
@@ -136,7 +137,7 @@ final class ExportStream {
     boolean hadRoom = stream().hasRoom();
     try {
       read.check();
-      stream().queue(slice.json().bytes(), slice.length());
+      stream().queue(slice);
     } catch (Throwable failure) {
       interrupt(failure);
       return;
