@@ -11,6 +11,8 @@ JAVA_OPTIONS=()
 
 # Where .ci/run installs a JDK on a machine that has none.
 PRIVATE_JDK=${XDG_CACHE_HOME:-${HOME:-/tmp}/.cache}/tessera/jdk
+# Where it installs Helm, and a Python with what the clients' build needs.
+PRIVATE_TOOLS=$(dirname "$PRIVATE_JDK")/tools
 
 fail() {
   echo "tessera: $*" >&2

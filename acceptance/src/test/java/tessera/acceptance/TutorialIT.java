@@ -1,5 +1,6 @@
 package tessera.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
@@ -13,6 +14,11 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.Security;
+import tessera.client.NodeClient;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -36,6 +42,42 @@ class TutorialIT {
   @Test
   void theReadmesSearchFindsItsListing() throws Exception {
     assertThat(follow("README.md", "shop")).singleElement().asString().contains("Red steel kettle");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void eachInstalledClientTakesTheTutorialsLastSteps(int partitions) throws Exception {
+    var clients = InstalledClients.in(directory.resolve("project"));
+    try (var cluster =
+        LocalCluster.create(
+            directory.resolve("kitchen"),
+            partitions,
+            1,
+            Testbed.limits(15, 300, 0),
+            Security.NONE,
+            "--schema=" + HOME.resolve("examples/schema.json"))) {
+      String address = cluster.addresses().getFirst().http();
+      String load = Manual.block("tutorial.md", "2. Import the file", "sh");
+      Files.createSymbolicLink(directory.resolve("bin"), HOME.resolve("bin"));
+      Files.createSymbolicLink(directory.resolve("examples"), HOME.resolve("examples"));
+      for (var language : Map.of("python", "shop.py", "js", "shop.mjs").entrySet()) {
+        Manual.run(load.replace("localhost:7400", address), directory, NO_PROXY);
+        for (var each : cluster.addresses()) {
+          try (var node = new NodeClient(each.http())) {
+            InBothLayouts.search(node, InBothLayouts.FRESH);
+          }
+        }
+        String program = Manual.block("client.md", "Python and JavaScript", language.getKey());
+        Process run =
+            clients
+                .command(language.getValue(), program.replace("localhost:7400", address))
+                .redirectErrorStream(true)
+                .start();
+        assertThat(run.inputReader(UTF_8).lines())
+            .containsExactly("KT-100 KT-104", "precondition_failed 2");
+        assertThat(run.waitFor()).isZero();
+      }
+    }
   }
 
   /** Runs each block of commands, holds its output to any block after it, and gives the outputs. */

@@ -1,0 +1,219 @@
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from os import PathLike
+from threading import Lock
+from typing import Any, NamedTuple, Self, TypeVar
+
+from tessera._cluster import Cluster
+from tessera._errors import RefusedError
+from tessera._export import Export, Line
+from tessera._transport import Transport, encode
+from tessera._types import Change, Listing, Page, Written
+from tessera._writes import Writes, new_key
+
+T = TypeVar("T")
+Request = dict[str, Any]
+
+LONGEST_WRITE_SECONDS = 300
+#: That of a token from outside, since tokens are opaque.
+UNKNOWN_SEQ = -1
+NOTHING = {"limit": 0, "count_up_to": 0}
+
+
+class _Mark(NamedTuple):
+    seq: int
+    token: str
+
+
+def connect(
+    *addresses: str,
+    key: str | None = None,
+    ca: str | PathLike[str] | None = None,
+    read_timeout: float = 15,
+    write_timeout: float = 60,
+    discover: bool = True,
+) -> "Client":
+    """Starts from the HOST:PORT of any nodes or of a load balancer, and finds the rest unless `discover` is false.
+
+    With an API `key` it speaks HTTPS, and `ca` is a PEM file of the authorities to trust. Each timeout is in seconds,
+    and covers all tries.
+    """
+    if not addresses or any("/" in address for address in addresses):
+        raise ValueError("a client needs at least one address, as HOST:PORT")
+    if read_timeout <= 0 or not 0 < write_timeout <= LONGEST_WRITE_SECONDS:
+        raise ValueError("timeouts are positive, and a write's is up to 300 s, since its key lasts for 600")
+    cluster = Cluster(addresses, Transport(key, ca), read_timeout)
+    if discover:
+        cluster.refresh()
+    return Client(cluster, Writes(cluster, write_timeout))
+
+
+class Session:
+    """Reads and writes that belong together: each read sees all that the session has written, on whichever node.
+
+    A read takes the members of its HTTP request as keyword arguments.
+    """
+
+    def __init__(self, cluster: Cluster, writes: Writes, token: str | None, follows_reads: bool) -> None:
+        self._cluster = cluster
+        self._writes = writes
+        self._follows_reads = follows_reads
+        self._mark = _Mark(UNKNOWN_SEQ, token) if token else None
+        self._lock = Lock()
+
+    @property
+    def token(self) -> str | None:
+        """What `Client.session` needs to go on with this session in another process."""
+        mark = self._mark
+        return mark.token if mark else None
+
+    def search(self, **request: Any) -> Page:
+        page: Page = self._read("/v1/search", request)
+        return page
+
+    def search_many(self, searches: Sequence[Mapping[str, Any]], **terms: Any) -> list[Page]:
+        """Answers up to 32 searches from one snapshot."""
+        answer = self._read("/v1/searches", {**terms, "searches": searches})
+        pages: list[Page] = [
+            each | {name: answer[name] for name in ("snapshot", "token")} for each in answer["results"]
+        ]
+        return pages
+
+    def get(self, id: str | int, **terms: Any) -> Listing | None:
+        """With `fresh=True` it sees every write that was acknowledged before the call, to any client."""
+        return next(iter(self.get_many([id], **terms)), None)
+
+    def get_many(self, ids: Sequence[str | int], **terms: Any) -> list[Listing]:
+        """Those of up to 1,000 listings that exist, in the order asked and from one snapshot."""
+        listings: list[Listing] = self._read("/v1/gets", {**terms, "ids": ids})["listings"]
+        return listings
+
+    def export(self, **request: Any) -> Export[Listing]:
+        """Streams every match of one snapshot, in rank order."""
+        if request.keys() & {"since", "versions", "deleted"}:
+            raise ValueError("`changes` takes `since`, and the command `tessera export` keeps versions and deletes")
+        return self._export(request, lambda line: line["listing"])
+
+    def changes(self, since: str, **request: Any) -> Export[Change]:
+        """Streams what has changed since the export, or the changes, whose token this is."""
+
+        def change(line: Line) -> Change:
+            return (
+                Change(line["listing"]["id"], line["listing"]) if "listing" in line else Change(line["deleted"], None)
+            )
+
+        return self._export({**request, "since": since}, change)
+
+    def put(self, listing: Mapping[str, Any]) -> Written:
+        return self.write([{"put": listing}])
+
+    def patch(self, id: str | int, changes: Mapping[str, Any]) -> Written:
+        """A value of None removes its field."""
+        return self.write([{"patch": {**changes, "id": id}}])
+
+    def delete(self, id: str | int) -> Written:
+        return self.write([{"delete": {"id": id}}])
+
+    def write(
+        self, operations: Iterable[Mapping[str, Any]], *, key: str | None = None, skip_invalid: bool = False
+    ) -> Written:
+        """Applies the operations in order, exactly once. They become visible together.
+
+        Under an idempotency `key`, a repeat by any call or process within ten minutes applies nothing.
+        """
+        body = b"\n".join(map(encode, operations))
+        if key is not None:
+            self._place_mark()
+        target = "/v1/writes?invalid=skip" if skip_invalid else "/v1/writes"
+        written = self._writes.send(target, body, new_key() if key is None else key)
+        self._advance(written["seq"], written["token"])
+        return written
+
+    def settle(self, key: str, first_try: float | None = None) -> Written | None:
+        """Gives what was written under the key, or None if nothing was and nothing will be.
+
+        For a key of your own, `first_try` is the `time.time()` before its first use. Without that, or ten minutes
+        after it, finding no write raises `OutcomeUnknownError`.
+        """
+        self._place_mark()
+        written = self._writes.settle(key, first_try)
+        if written:
+            self._advance(written["seq"], written["token"])
+        return written
+
+    def _read(self, target: str, request: Request) -> Any:
+        answer = self._carrying(request, lambda carried: self._cluster.read(target, carried))
+        self._saw(request, answer["snapshot"], answer["token"])
+        return answer
+
+    def _export(self, request: Request, item_of: Callable[[Line], T]) -> Export[T]:
+        export = self._carrying(request, lambda carried: Export(self._cluster, carried, item_of))
+        self._saw(request, export.snapshot, export.token)
+        return export
+
+    def _carrying(self, request: Request, send: Callable[[Request], T]) -> T:
+        """Members that are None are left out, so that `after=page.get("next")` works."""
+        request = {name: value for name, value in request.items() if value is not None}
+        held = self._mark
+        if held is None or _names_snapshot(request):
+            return send(request)
+        if "token" in request:
+            # A request has one token, so the mark is raised until it stands for both.
+            self.search(**NOTHING)
+            reached = self._cluster.read("/v1/search", {**NOTHING, "token": request["token"]})
+            self._advance(reached["snapshot"], reached["token"])
+            return self._carrying({**request, "token": None}, send)
+        try:
+            return send({**request, "token": held.token})
+        except RefusedError as refusal:
+            # A token that was lost, or is another cluster's, is reported once and does not bar all reads.
+            if refusal.code == "write_lost" or refusal.detail.startswith("token:"):
+                if request != NOTHING:
+                    self.search(**NOTHING)  # The refusal may mean the token in a cursor, or in `since`.
+                    raise
+                with self._lock:
+                    self._mark = None if self._mark is held else self._mark
+            raise
+
+    def _saw(self, request: Request, snapshot: int, token: str) -> None:
+        if self._follows_reads:
+            held = self._mark
+            if held and held.seq < snapshot and _names_snapshot(request):
+                self.search(**NOTHING)  # That read went without the mark, which may be newer or lost.
+            self._advance(snapshot, token)
+
+    def _place_mark(self) -> None:
+        """A key gives its first answer, which may be older than a token from outside."""
+        held = self._mark
+        if held and held.seq == UNKNOWN_SEQ:
+            self.search(**NOTHING)
+
+    def _advance(self, seq: int, token: str) -> None:
+        with self._lock:
+            if self._mark is None or self._mark.seq < seq:
+                self._mark = _Mark(seq, token)
+
+
+class Client(Session):
+    """A client of a whole cluster. Make one in each process with `connect`, and share it among threads."""
+
+    def __init__(self, cluster: Cluster, writes: Writes) -> None:
+        # If it followed its reads, every thread would wait for the newest snapshot that any had seen.
+        super().__init__(cluster, writes, None, follows_reads=False)
+
+    def session(self, token: str | None = None) -> Session:
+        """A session for one user, whose reads also never go back in time. It can go on from any token."""
+        return Session(self._cluster, self._writes, token, follows_reads=True)
+
+    def close(self) -> None:
+        self._cluster.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def _names_snapshot(request: Mapping[str, Any]) -> bool:
+    searches = [request, *request.get("searches", [])]
+    return request.get("at") is not None or any(each.get("after") and not each.get("newest") for each in searches)
