@@ -8,6 +8,7 @@ kept in target/tests.
 import argparse
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -26,6 +27,8 @@ from processors import busy_share, own_share
 ROOT = Path(__file__).resolve().parent.parent
 LOGS = ROOT / "target" / "tests"
 TIMES = ROOT / ".ci" / "times.txt"
+TOOLS_PATH = os.pathsep.join(filter(None, [os.environ.get("TOOLS_BIN"), os.environ["PATH"]]))
+HUGE_PAGES = Path("/sys/kernel/mm/transparent_hugepage/enabled")
 CORES = len(os.sched_getaffinity(0))
 LIMIT_S = 4800
 UNKNOWN_S = 60
@@ -89,6 +92,8 @@ def junit(module: Path, pool: Pool, name: str, selection: list[str], options: li
     class_path = [str(target / "test-classes"), str(target / "classes"), (target / "test.classpath").read_text()]
     jvm = pom_value(module, "./properties/test.jvm").replace("${test.heap}", pom_value(module, "./properties/test.heap"))
     jvm = jvm.replace("${project.version}", pom_value(ROOT, "./version"))
+    if HUGE_PAGES.exists() and "[madvise]" in HUGE_PAGES.read_text():
+        jvm += " -XX:+UseTransparentHugePages"
     if pool is Pool.CLUSTERS:
         options = [*options, f"-Dtessera.home={ROOT}"]
     return Job(f"{module.name}/{name}", pool, module, [
@@ -207,6 +212,10 @@ def main() -> int:
     jobs = [job for pom in sorted(ROOT.glob("*/pom.xml")) for job in jobs_of(pom.parent, times, options, not arguments.only)]
     jobs.append(Job("known-issues", Pool.CLUSTERS, ROOT, ["known-issues/run", "--jobs=2"]))
     jobs.append(Job("models", Pool.COMPUTING, ROOT, ["nice", "experiments/followers/check"]))
+    if shutil.which("helm", path=TOOLS_PATH):
+        jobs += [Job(f"helm-{partitions}", Pool.CLUSTERS, ROOT,
+                     [*ISOLATED, "unshare", "--mount", "env", f"PATH={TOOLS_PATH}", "PYTHONPATH=clients/python/src",
+                      "python3", "-B", "acceptance/src/test/helm/rehearse.py", str(partitions)]) for partitions in (1, 2)]
     if len({job.name for job in jobs}) < len(jobs):
         sys.exit("two test classes of one module have the same name")
     if arguments.quick:

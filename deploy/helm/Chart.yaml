@@ -1,0 +1,6 @@
+apiVersion: v2
+name: tessera
+description: A replicated search index for a marketplace
+type: application
+version: 0.6.0
+appVersion: 0.6.0
