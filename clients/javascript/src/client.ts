@@ -126,6 +126,11 @@ export class Session {
     return this.#send([...operations], options);
   }
 
+  /** What the batch would do now, or the refusal that it would get. It changes nothing. */
+  async dryRun(operations: Iterable<Api.Operation>): Promise<Api.Written> {
+    return this.writes.dryRun([...operations].map(encode).join("\n"));
+  }
+
   /**
    * Gives what was written under the key, or undefined if nothing was and nothing will be. For a key of your own,
    * `firstTry` is a time before its first use. Without that, or ten minutes after it, finding no write throws

@@ -79,6 +79,13 @@ export class Writes {
     }
   }
 
+  dryRun(body: string): Promise<Written> {
+    const giveUpAt = performance.now() + this.timeoutMs;
+    const attempt = (address: string, ms: number) =>
+      this.#try(address, "/v1/writes?dry_run=true", body, "dry", ms, giveUpAt);
+    return this.cluster.call(attempt, { ...AT_THE_PRIMARY, giveUpAt });
+  }
+
   async settle(key: string, firstTry?: number, giveUpAt = performance.now() + this.timeoutMs) {
     const since = madeAt(key) ?? firstTry ?? this.#doubts.get(key)?.firstTry;
     const attempt = (address: string, ms: number) => {

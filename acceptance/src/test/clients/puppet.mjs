@@ -10,6 +10,7 @@ const orders = {
     client = await connect(address, { key, readTimeoutMs: 90_000, writeTimeoutMs: 1000 * write_timeout_s });
   },
   write: ({ operations, key }) => client.write(operations, { key }),
+  dry_run: ({ operations }) => client.dryRun(operations),
   settle: ({ key }) => client.settle(key),
   get: ({ id, token }) => (token ? client.session(token) : client).get(id),
   async export({ since }) {

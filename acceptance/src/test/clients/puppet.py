@@ -17,6 +17,8 @@ def do(order):
             )
         case "write":
             return client.write(order["operations"], key=order.get("key"))
+        case "dry_run":
+            return client.dry_run(order["operations"])
         case "settle":
             return client.settle(order["key"])
         case "get":

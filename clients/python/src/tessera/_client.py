@@ -128,6 +128,10 @@ class Session:
         self._advance(written["seq"], written["token"])
         return written
 
+    def dry_run(self, operations: Iterable[Mapping[str, Any]]) -> Written:
+        """What the batch would do now, or the refusal that it would get. It changes nothing."""
+        return self._writes.dry_run(b"\n".join(map(encode, operations)))
+
     def settle(self, key: str, first_try: float | None = None) -> Written | None:
         """Gives what was written under the key, or None if nothing was and nothing will be.
 

@@ -50,6 +50,7 @@ class Written(TypedDict):
     seq: int
     token: str
     missing: list[str]
+    dry_run: NotRequired[bool]
     stale: NotRequired[list[str]]
     matched: NotRequired[list[int]]
     rejected: NotRequired[list[Rejection]]

@@ -101,6 +101,15 @@ class Writes:
         self._doubts.pop(key, None)
         return written
 
+    def dry_run(self, body: bytes) -> Written:
+        give_up_at = time.monotonic() + self._timeout
+        return self._cluster.call(
+            lambda address, seconds: self._try(address, "/v1/writes?dry_run=true", body, "dry", seconds, give_up_at),
+            give_up_at=give_up_at,
+            patience=PATIENCE_SECONDS,
+            to_primary=True,
+        )
+
     def settle(self, key: str, first_try: float | None = None, give_up_at: float | None = None) -> Written | None:
         doubt = self._doubts.get(key)
         since = _made_at(key) or first_try or (doubt.first_try if doubt else None)

@@ -95,11 +95,14 @@ class AllClientsIT {
   }
 
   @Test
-  void aRefusalIsFinalAndChangesNothing() {
+  void aRefusalAndADryRunChangeNothing() {
     for (Puppet client : clients) {
       restock(client);
       String sale = sale(client).replace("'add'", "'if':{'stock':9},'add'");
       assertThat(client.answer("write", sale)).isEqualTo(json("{'failure':'precondition_failed'}"));
+      assertThat(client.answer("dry_run", sale)).isEqualTo(client.answer("write", sale));
+      client.result("dry_run", sale(client));
+      client.result("write", put("{'id':'later'}"));
       assertThat(stock(client)).isZero();
     }
   }

@@ -37,6 +37,36 @@ class ApiContractIT extends InBothLayouts {
   }
 
   @Test
+  void aGuardCountsAllPartitionsAndADryRunChangesNothing() throws Exception {
+    for (int n = 0; n < 12; n++) {
+      write("{'put':{'id':'guarded-" + n + "','seller':'guarded'}}");
+    }
+    String delete =
+        "{'delete':{'id':'unguarded'}}\n{'delete_where':{'seller':'guarded'},'at_most':%s}";
+    for (String target : List.of("/v1/writes", "/v1/writes?dry_run=true")) {
+      Reply refusal = send("POST", target, delete.replace("%s", "11"));
+      assertProblem(refusal, 412, "precondition_failed");
+      assertThat(refusal.detail()).startsWith("line 2: selects 12 listings");
+      assertProblem(send("POST", target, delete.replace("%s", "null")), 400, "invalid_request");
+    }
+    String enough = delete.replace("%s", "12");
+    for (String unclear : List.of("dry_run", "dry_run=", "dry_run=1")) {
+      assertProblem(send("POST", "/v1/writes?" + unclear, enough), 400, "invalid_request");
+    }
+
+    JsonNode preview = ok(send("POST", "/v1/writes?dry_run=true&invalid=skip", enough + "\n{}"));
+    JsonNode written = write(enough);
+
+    assertThat(preview.required("dry_run").asBoolean()).isTrue();
+    assertThat(preview.at("/rejected/0/line").asInt()).isEqualTo(3);
+    assertThat(written.required("seq").asLong()).isEqualTo(preview.required("seq").asLong() + 1);
+    for (JsonNode answer : List.of(preview, written)) {
+      assertThat(answer.get("matched")).isEqualTo(json("[12]"));
+      assertThat(answer.get("missing")).isEqualTo(json("['unguarded']"));
+    }
+  }
+
+  @Test
   void anyNodeTakesAWriteAndEveryNodeHonoursItsToken() throws IOException {
     long seq = write("{'delete':{'id':'none'}}").get("seq").longValue();
     for (NodeClient writer : nodes) {

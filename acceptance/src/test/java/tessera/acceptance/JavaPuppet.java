@@ -63,9 +63,10 @@ final class JavaPuppet {
         yield Optional.empty();
       }
       case "write" -> {
-        var batch = order.required("operations").valueStream().map(JavaPuppet::operation).toList();
+        List<Operation> batch = batchIn(order);
         yield Optional.of(shown(key == null ? tessera.write(batch) : tessera.write(key, batch)));
       }
+      case "dry_run" -> Optional.of(shown(tessera.dryRun(batchIn(order))));
       case "settle" -> tessera.settle(key).map(JavaPuppet::shown);
       case "get" -> {
         Session session =
@@ -89,6 +90,10 @@ final class JavaPuppet {
         yield Optional.of(ids);
       }
     };
+  }
+
+  private static List<Operation> batchIn(JsonNode order) {
+    return order.required("operations").valueStream().map(JavaPuppet::operation).toList();
   }
 
   /** A put, or an addition to the stock, perhaps on the condition of what that is. */

@@ -15,8 +15,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A client in any language, which does what a line of JSON says. Its member {@code do} is {@code
- * connect}, {@code write}, {@code settle}, {@code get}, {@code export}, or {@code take} for the
- * next ids of that export. The answer has a {@code result} or a {@code failure}.
+ * connect}, {@code write}, {@code dry_run}, {@code settle}, {@code get}, {@code export}, or {@code
+ * take} for the next ids of that export. The answer has a {@code result} or a {@code failure}.
  */
 record Puppet(String name, UnaryOperator<JsonNode> client, Runnable stop) {
   static Puppet start(InstalledClients clients, String file, Path ca) throws IOException {

@@ -180,6 +180,14 @@ public final class Operation {
   }
 
   /**
+   * This write by filter, which refuses its whole batch with {@code precondition_failed} if it
+   * selects more listings.
+   */
+  public Operation atMost(long listings) {
+    return with(copyOfOthers().put("at_most", listings));
+  }
+
+  /**
    * This operation, which refuses its whole batch with {@code precondition_failed} unless each of
    * these members is stored with just this value. A null in a {@code Map} stands for no value.
    */

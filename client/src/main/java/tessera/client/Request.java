@@ -122,6 +122,11 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     return new Request(method, target + "?invalid=skip", headers, body);
   }
 
+  /** This write, only judged. */
+  Request asDryRun() {
+    return new Request(method, target + "?dry_run=true", headers, body);
+  }
+
   static Request settle(String idempotencyKey) {
     return new Request("POST", SETTLE, Map.of(KEY, idempotencyKey), new byte[0]);
   }

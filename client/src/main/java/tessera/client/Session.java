@@ -149,6 +149,16 @@ public sealed class Session permits Tessera {
   }
 
   /**
+   * What the batch would do now, or the refusal that it would get. It changes nothing, so the seq
+   * and the token are those of the newest write.
+   */
+  public Written dryRun(List<Operation> batch) {
+    Request request = Write.request(batch, "dry-run").asDryRun();
+    return Written.of(
+        Call.write(cluster, request, Transport.countdown(cluster.timeouts.write())).run().json());
+  }
+
+  /**
    * Ends the doubt about a write without sending it again: returns what was written under the key
    * within the last ten minutes, or else makes sure that nothing will be.
    *

@@ -26,7 +26,7 @@ import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
 import tessera.cluster.write.WriteForwarder;
 import tessera.index.io.CorruptDataException;
-import tessera.index.listing.OnInvalid;
+import tessera.index.listing.WriteMode;
 import tessera.store.config.ConfigChange;
 import tessera.store.id.SourceOffsets;
 import tessera.store.read.Snapshot;
@@ -61,8 +61,8 @@ record NodeService(
 
   @Override
   public CompletableFuture<WriteOutcome> write(
-      byte[] ndjson, @Nullable String idempotencyKey, OnInvalid onInvalid, Caller caller) {
-    return writes.write(ndjson, idempotencyKey, onInvalid, caller);
+      byte[] ndjson, @Nullable String idempotencyKey, WriteMode mode, Caller caller) {
+    return writes.write(ndjson, idempotencyKey, mode, caller);
   }
 
   @Override

@@ -1,15 +1,17 @@
 package tessera.server;
 
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
+import static tessera.index.Refusal.Code.OUTCOME_UNKNOWN;
+import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import tessera.cluster.api.Service;
 import tessera.index.Json;
-import tessera.index.listing.OnInvalid;
 import tessera.index.listing.OperationReader;
 import tessera.index.listing.RejectedLine;
+import tessera.index.listing.WriteMode;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
@@ -39,15 +41,16 @@ final class WriteHandler {
 
   void batch(Exchange exchange) {
     Arguments arguments = Arguments.ofQuery(exchange);
-    OnInvalid onInvalid =
+    boolean skipsInvalid =
         switch (arguments.takeText("invalid")) {
-          case null -> OnInvalid.REFUSE;
-          case "refuse" -> OnInvalid.REFUSE;
-          case "skip" -> OnInvalid.SKIP;
+          case null -> false;
+          case "refuse" -> false;
+          case "skip" -> true;
           default -> throw INVALID_REQUEST.because("invalid: must be refuse or skip");
         };
+    WriteMode mode = WriteMode.of(skipsInvalid, arguments.takeFlag("dry_run"));
     arguments.refuseRest();
-    submit(exchange, exchange.body(), onInvalid);
+    submit(exchange, exchange.body(), mode);
   }
 
   /** A batch of one {@code put}, {@code patch} or {@code delete}. */
@@ -60,7 +63,7 @@ final class WriteHandler {
       IdempotencyKeyHeader.require(exchange, ", or add version=N to the query");
     }
     submit(
-        exchange, OperationReader.batchOfOne(verb, id, version, exchange.body()), OnInvalid.REFUSE);
+        exchange, OperationReader.batchOfOne(verb, id, version, exchange.body()), WriteMode.REFUSE);
   }
 
   void settle(Exchange exchange) {
@@ -97,23 +100,27 @@ final class WriteHandler {
       return Problem.of(refused.code(), refused.detail())
           .toResponse(members.put("never_applied", ageMillis <= keptMillis));
     }
-    return answer(outcome);
+    return answer(outcome, /* isDryRun= */ false);
   }
 
-  private void submit(Exchange exchange, byte[] ndjson, OnInvalid onInvalid) {
+  private void submit(Exchange exchange, byte[] ndjson, WriteMode mode) {
     String key = IdempotencyKeyHeader.of(exchange);
     exchange.change(
         SETTLING,
         caller ->
             exchange.respondWhen(
-                service.write(ndjson, key, onInvalid, caller), WriteHandler::answer));
+                service.write(ndjson, key, mode, caller),
+                outcome -> answer(outcome, mode.isDryRun())));
   }
 
-  private static Response answer(WriteOutcome outcome) {
+  private static Response answer(WriteOutcome outcome, boolean isDryRun) {
     return switch (outcome) {
       case WriteOutcome.Saved(var token, var missing, var stale, var matched, var rejected) -> {
         ObjectNode json =
             Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
+        if (isDryRun) {
+          json.put("dry_run", true);
+        }
         missing.forEach(json.putArray("missing")::add);
         if (stale != null) {
           stale.forEach(json.putArray("stale")::add);
@@ -132,6 +139,8 @@ final class WriteHandler {
         }
         yield Response.json(json);
       }
+      case WriteOutcome.Refused refused when isDryRun && refused.code() == OUTCOME_UNKNOWN ->
+          Problem.of(UNAVAILABLE, "the primary did not answer this dry run").toResponse();
       case WriteOutcome.Refused refused -> refusal(refused);
       case WriteOutcome.Raised _ -> throw new IllegalStateException("a batch raises no offsets");
     };

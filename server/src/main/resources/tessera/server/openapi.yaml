@@ -297,6 +297,10 @@ paths:
           in: query
           description: With `skip`, the valid lines are the batch, and `rejected` lists the others.
           schema: {type: string, enum: [refuse, skip], default: refuse}
+        - name: dry_run
+          in: query
+          description: Say what the batch would do now, and change nothing. The idempotency key is ignored.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/deadline"
       requestBody:
@@ -1056,6 +1060,7 @@ components:
           description: Beside a `patch` with a `version`, and no `if` or `add`. It changes nothing.
         or_equal: {type: boolean, const: true, description: "Beside a `version`. While the listing exists, an equal version counts as newer."}
         origin: {$ref: "#/components/schemas/Origin"}
+        at_most: {type: integer, format: int64, minimum: 0, description: "Beside a filter. If that selects more listings, the batch gets 412."}
         forget: {type: boolean, const: true, description: "Beside a delete with no `version`, drops the listing's versions too."}
         misfits:
           type: array
@@ -1097,6 +1102,7 @@ components:
       type: object
       required: [seq, token, missing]
       properties:
+        dry_run: {type: boolean, const: true, description: "Nothing was applied, and `seq` and `token` are the newest write's."}
         seq: {$ref: "#/components/schemas/Seq"}
         token: {$ref: "#/components/schemas/Token"}
         missing:

@@ -41,9 +41,9 @@ import tessera.cluster.group.Coordinator;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Listing;
-import tessera.index.listing.OnInvalid;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
+import tessera.index.listing.WriteMode;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -226,7 +226,7 @@ final class FakeService implements Service {
 
   @Override
   public CompletableFuture<WriteOutcome> write(
-      byte[] ndjson, String idempotencyKey, OnInvalid onInvalid, Caller caller) {
+      byte[] ndjson, String idempotencyKey, WriteMode mode, Caller caller) {
     return ifWaiting(caller, () -> onWrite.apply(ndjson, idempotencyKey));
   }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.group.Source;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
-import tessera.index.listing.OnInvalid;
+import tessera.index.listing.WriteMode;
 import tessera.store.config.ConfigChange;
 import tessera.store.id.SourceOffsets;
 import tessera.store.read.Snapshot;
@@ -37,11 +37,11 @@ public interface Service {
 
   /** Commits a batch, here or through the primary. Always completes, within some seconds. */
   CompletableFuture<WriteOutcome> write(
-      byte[] ndjson, @Nullable String idempotencyKey, OnInvalid onInvalid, Caller caller);
+      byte[] ndjson, @Nullable String idempotencyKey, WriteMode mode, Caller caller);
 
   default CompletableFuture<WriteOutcome> write(
       byte[] ndjson, @Nullable String idempotencyKey, Caller caller) {
-    return write(ndjson, idempotencyKey, OnInvalid.REFUSE, caller);
+    return write(ndjson, idempotencyKey, WriteMode.REFUSE, caller);
   }
 
   default CompletableFuture<WriteOutcome> write(byte[] ndjson, @Nullable String idempotencyKey) {

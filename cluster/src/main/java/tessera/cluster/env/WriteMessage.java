@@ -1,7 +1,7 @@
 package tessera.cluster.env;
 
 import org.jspecify.annotations.Nullable;
-import tessera.index.listing.OnInvalid;
+import tessera.index.listing.WriteMode;
 import tessera.store.config.ConfigChange;
 import tessera.store.id.SourceOffsets;
 import tessera.store.write.WriteOutcome;
@@ -19,11 +19,10 @@ public sealed interface WriteMessage extends Message {
    *
    * @param wantedAt the client was seen waiting after this.
    */
-  record Forward(
-      long id, byte[] body, @Nullable String key, ClockReading wantedAt, OnInvalid onInvalid)
+  record Forward(long id, byte[] body, @Nullable String key, ClockReading wantedAt, WriteMode mode)
       implements WriteMessage {
     public Forward(long id, byte[] body, @Nullable String key, ClockReading wantedAt) {
-      this(id, body, key, wantedAt, OnInvalid.REFUSE);
+      this(id, body, key, wantedAt, WriteMode.REFUSE);
     }
   }
 

@@ -30,7 +30,7 @@ import tessera.cluster.group.Leader;
 import tessera.cluster.group.Member;
 import tessera.index.Refusal;
 import tessera.index.Refusal.Code;
-import tessera.index.listing.OnInvalid;
+import tessera.index.listing.WriteMode;
 import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
@@ -146,14 +146,17 @@ public final class WriteForwarder {
 
   /** Any thread. */
   public CompletableFuture<WriteOutcome> write(
-      byte[] body, @Nullable String key, OnInvalid onInvalid, Caller caller) {
+      byte[] body, @Nullable String key, WriteMode mode, Caller caller) {
 
-    return write(body, key, onInvalid, caller, () -> {});
+    return write(body, key, mode, caller, () -> {});
   }
 
   /** {@code onWorking} runs whenever the primary says that it is still at work on the batch. */
   CompletableFuture<WriteOutcome> write(
-      byte[] body, @Nullable String key, OnInvalid onInvalid, Caller caller, Runnable onWorking) {
+      byte[] body, @Nullable String key, WriteMode mode, Caller caller, Runnable onWorking) {
+    if (mode.isDryRun() && !formats().hasLog(Formats.SIXTH_LOG)) {
+      return CompletableFuture.completedFuture(refused(Formats.needsThisRelease("a dry run")));
+    }
     WriteBudget.Share share = budget.tryTake(body).orElse(null);
     if (share == null) {
       return CompletableFuture.completedFuture(WriteBudget.SPENT);
@@ -161,7 +164,7 @@ public final class WriteForwarder {
     CompletableFuture<WriteOutcome> result = new CompletableFuture<>();
     ClockReading before = stamp;
     send(
-        id -> new Forward(id, body, key, before, onInvalid),
+        id -> new Forward(id, body, key, before, mode),
         caller,
         () -> {
           share.giveBack();

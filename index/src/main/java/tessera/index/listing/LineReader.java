@@ -34,7 +34,7 @@ final class LineReader implements AutoCloseable {
   private static final List<String> RESTORE_PARTS = List.of("restore", "versions", "misfits");
   private static final String SHAPE =
       "must be an object with one member: \"put\", \"patch\", \"delete\", \"patch_where\", \"delete_where\", \"restore\" or \"restore_filter\","
-          + " and perhaps a \"version\", an \"or_equal\", an \"origin\", an \"if\", an \"add\", a \"set\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
+          + " and perhaps a \"version\", an \"or_equal\", an \"origin\", an \"if\", an \"add\", a \"set\", an \"at_most\", a \"hold\", a \"forget\", \"versions\" or \"misfits\"";
 
   /** A listing with room for its wrapping. Only a restore may be longer. */
   private static final int MAX_LINE_BYTES = OperationReader.MAX_LISTING_BYTES + 1024;
@@ -57,6 +57,7 @@ final class LineReader implements AutoCloseable {
   private byte @Nullable [] add;
   private @Nullable RestoredVersions restored;
   private @Nullable Origin origin;
+  private @Nullable Long atMost;
   private int partCount;
   private boolean forgets;
   private boolean orEqual;
@@ -162,7 +163,8 @@ final class LineReader implements AutoCloseable {
     Operation plain = plain(verb, line, where == null ? key() : new byte[0]);
     return where == null && precondition == null && add == null && !forgets
         ? plain
-        : new Operation.Dependent(plain, where, precondition, increments(plain), null, forgets);
+        : new Operation.Dependent(
+            plain, where, precondition, increments(plain), null, forgets, atMost);
   }
 
   private void requirePartsAgree(String verb) {
@@ -181,6 +183,10 @@ final class LineReader implements AutoCloseable {
     }
     if (forgets && (!verb.startsWith("delete") || version >= 0)) {
       throw INVALID_REQUEST.because("only a delete with no \"version\" takes a \"forget\"");
+    }
+    if (atMost != null && where == null) {
+      throw INVALID_REQUEST.because(
+          "only a \"delete_where\" or a \"patch_where\" takes an \"at_most\"");
     }
     if (orEqual && version < 0) {
       throw INVALID_REQUEST.because("\"or_equal\" needs a \"version\"");
@@ -205,7 +211,7 @@ final class LineReader implements AutoCloseable {
     version = restored.whole().version();
     origin = restored.whole().origin();
     Operation plain = plain(restored.isDeleted() ? "delete" : "put", line, key());
-    return new Operation.Dependent(plain, null, null, null, versions, false);
+    return new Operation.Dependent(plain, null, null, null, versions, false, null);
   }
 
   /** It restores the filter's row of versions, as if that were of a deleted listing. */
@@ -222,7 +228,7 @@ final class LineReader implements AutoCloseable {
     ExactFilter filter = filters.getFirst();
     byte[] row = FilterRows.after(FieldVersions.NONE, filter, version, true).encode(schema);
     return new Operation.Dependent(
-        plain("delete", line, filter.key()), null, null, null, row, false);
+        plain("delete", line, filter.key()), null, null, null, row, false, null);
   }
 
   private Operation plain(String name, int line, byte[] key) {
@@ -287,6 +293,11 @@ final class LineReader implements AutoCloseable {
       case "set" -> {
         hasSet = true;
         readListing(name);
+      }
+      case "at_most" -> {
+        // Null is refused, since a program's missing limit should not mean that there is none.
+        parser.nextToken();
+        atMost = versionAt(parser, name);
       }
       case "hold" -> mustBeHeld = readTrue(name);
       case "forget" -> forgets = readTrue(name);

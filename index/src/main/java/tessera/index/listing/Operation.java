@@ -74,6 +74,7 @@ public sealed interface Operation {
    * @param restored the {@link FieldVersions} that it restores, encoded with their values. The
    *     plain operation is its put, or a delete if its listing is absent.
    * @param forgets whether a delete also drops its id's versions
+   * @param atMost how many listings its {@code where} may select
    */
   record Dependent(
       Operation plain,
@@ -81,7 +82,8 @@ public sealed interface Operation {
       byte @Nullable [] precondition,
       @Nullable Increments increments,
       byte @Nullable [] restored,
-      boolean forgets)
+      boolean forgets,
+      @Nullable Long atMost)
       implements Operation {
     @Override
     public byte[] id() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Caller;
 import tessera.cluster.group.ClusterRecord;
 import tessera.index.Refusal;
+import tessera.index.listing.WriteMode;
 import tessera.store.id.Token;
 import tessera.store.write.WriteOutcome;
 import tessera.verify.history.Answer;
@@ -89,6 +90,9 @@ final class Seller {
       batch = draw();
       mayBeApplied = false;
     }
+    if (market.open && market.dice.chance(0.02)) {
+      market.visitAny().ifPresent(this::sendDryRun);
+    }
     SentBatch sent = batch;
     Optional<Visit> visit = sent == null ? Optional.empty() : market.visitAny();
     if (sent != null && visit.isPresent()) {
@@ -96,6 +100,19 @@ final class Seller {
     } else {
       goOn();
     }
+  }
+
+  /** The history does not have it, so the checker finds any seq or change that it makes. */
+  private void sendDryRun(Visit visit) {
+    byte[] body = market.drawBatch();
+    visit.ask(
+        service -> service.write(body, name + "-" + batchCount, WriteMode.DRY_RUN, Caller.PATIENT),
+        outcome -> {
+          if (outcome instanceof WriteOutcome.Saved) {
+            market.world.coverage().count("dry runs");
+          }
+        },
+        _ -> {});
   }
 
   private void send(SentBatch sent, Visit visit) {

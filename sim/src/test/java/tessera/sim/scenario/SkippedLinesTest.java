@@ -17,8 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.Caller;
 import tessera.index.Refusal;
-import tessera.index.listing.OnInvalid;
 import tessera.index.listing.RejectedLine;
+import tessera.index.listing.WriteMode;
 import tessera.index.memory.AllocationMeter;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -55,7 +55,7 @@ class SkippedLinesTest {
       Map<Spoilt, WriteOutcome> outcomes = new LinkedHashMap<>();
       for (int i = 0; i < 150; i++) {
         Spoilt batch = spoil("key-" + i, batches, random, i % 10 == 0 ? 60 : 5);
-        WriteOutcome outcome = send(cluster, batch, OnInvalid.SKIP);
+        WriteOutcome outcome = send(cluster, batch, WriteMode.SKIP);
         outcomes.put(batch, outcome);
         check(batch, outcome, oracle);
       }
@@ -69,8 +69,8 @@ class SkippedLinesTest {
       cluster.awaitHealthy();
       outcomes.forEach(
           (batch, outcome) -> {
-            assertThat(send(cluster, batch, OnInvalid.SKIP)).isEqualTo(outcome);
-            assertThat(send(cluster, batch, OnInvalid.REFUSE))
+            assertThat(send(cluster, batch, WriteMode.SKIP)).isEqualTo(outcome);
+            assertThat(send(cluster, batch, WriteMode.REFUSE))
                 .hasFieldOrPropertyWithValue("code", Refusal.Code.KEY_REUSED);
           });
     }
@@ -112,10 +112,9 @@ class SkippedLinesTest {
     assertThat(saved.rejected()).map(RejectedLine::line).isEqualTo(batch.invalidLines);
   }
 
-  private static WriteOutcome send(Cluster cluster, Spoilt batch, OnInvalid onInvalid) {
+  private static WriteOutcome send(Cluster cluster, Spoilt batch, WriteMode mode) {
     Machine node = cluster.standbys().getFirst();
-    return cluster.await(
-        node.call(to -> to.write(batch.body, batch.key, onInvalid, Caller.PATIENT)));
+    return cluster.await(node.call(to -> to.write(batch.body, batch.key, mode, Caller.PATIENT)));
   }
 
   private static Spoilt spoil(String key, RandomBatches batches, Random random, int mostLines) {

@@ -9,12 +9,12 @@ import tessera.index.Refusal;
 import tessera.index.listing.BatchShare;
 import tessera.index.listing.BatchSplitter;
 import tessera.index.listing.ExactFilter;
-import tessera.index.listing.OnInvalid;
 import tessera.index.listing.Operation;
 import tessera.index.listing.Overlay;
 import tessera.index.listing.RejectedLine;
 import tessera.index.listing.SplitBatch;
 import tessera.index.listing.ValidLines;
+import tessera.index.listing.WriteMode;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
@@ -54,6 +54,8 @@ public final class Batch {
 
   /** The lines that it goes on without. Null unless it skips invalid ones. */
   public final @Nullable List<RejectedLine> rejected;
+
+  public final MatchLimits limits;
 
   private final Source source;
 
@@ -122,7 +124,7 @@ public final class Batch {
    */
   private record Source(
       byte[] ndjson,
-      OnInvalid onInvalid,
+      WriteMode mode,
       @Nullable IdempotencyKey key,
       long digest,
       @Nullable BatchShare share,
@@ -145,9 +147,10 @@ public final class Batch {
       @Nullable List<RejectedLine> rejected,
       @Nullable Refusal refusal,
       int refusedLine,
-      boolean selectsByWords) {
+      @Nullable BatchReader reader) {
     this.source = source;
-    this.selectsByWords = selectsByWords;
+    this.selectsByWords = reader != null && reader.selectsByWords();
+    this.limits = reader == null ? MatchLimits.NONE : reader.limits();
     this.rejected = rejected;
     this.heapBytes = heapBytes;
     this.lines = read;
@@ -179,15 +182,16 @@ public final class Batch {
   public static Batch parse(
       byte[] ndjson,
       @Nullable String idempotencyKey,
-      OnInvalid onInvalid,
+      WriteMode mode,
       Schema schema,
       int partitions,
       HeapPool.Account heap) {
-    IdempotencyKey key = idempotencyKey == null ? null : IdempotencyKey.of(idempotencyKey);
+    IdempotencyKey key =
+        idempotencyKey == null || mode.isDryRun() ? null : IdempotencyKey.of(idempotencyKey);
     long digest = key == null ? 0 : IdempotencyKey.digest(ndjson);
     // The same body is another request if it skips lines.
-    digest = onInvalid == OnInvalid.SKIP ? ~digest : digest;
-    return read(new Source(ndjson, onInvalid, key, digest, null, partitions, heap, false), schema);
+    digest = mode.skipsInvalid() ? ~digest : digest;
+    return read(new Source(ndjson, mode, key, digest, null, partitions, heap, false), schema);
   }
 
   /** The same, all or nothing. */
@@ -197,7 +201,7 @@ public final class Batch {
       Schema schema,
       int partitions,
       HeapPool.Account heap) {
-    return parse(ndjson, idempotencyKey, OnInvalid.REFUSE, schema, partitions, heap);
+    return parse(ndjson, idempotencyKey, WriteMode.REFUSE, schema, partitions, heap);
   }
 
   /** The same, in a cluster of one partition. */
@@ -214,7 +218,7 @@ public final class Batch {
   /** One partition's share of a batch, whose lines keep the numbers that the client knows. */
   public static Batch parse(BatchShare share, Schema schema, HeapPool.Account heap) {
     return read(
-        new Source(share.ndjson(), OnInvalid.REFUSE, null, 0, share, 1, heap, false), schema);
+        new Source(share.ndjson(), WriteMode.REFUSE, null, 0, share, 1, heap, false), schema);
   }
 
   private static Batch read(Source source, Schema schema) {
@@ -222,19 +226,18 @@ public final class Batch {
     try {
       byte[] ndjson = source.ndjson;
       List<RejectedLine> rejected = null;
-      if (source.onInvalid == OnInvalid.SKIP) {
+      if (source.mode.skipsInvalid()) {
         ValidLines valid = reader.withoutInvalid(ndjson);
         ndjson = valid.ndjson();
         rejected = valid.rejected();
         if (valid.count() == 0) {
           SplitBatch none = source.partitions > 1 ? SplitBatch.EMPTY : null;
-          return new Batch(source, schema, List.of(), none, 0, rejected, null, 0, false);
+          return new Batch(source, schema, List.of(), none, 0, rejected, null, 0, null);
         }
       }
       if (source.partitions > 1) {
         SplitBatch split = split(ndjson, source, schema, reader);
-        return new Batch(
-            source, schema, List.of(), split, 0, rejected, null, 0, reader.selectsByWords());
+        return new Batch(source, schema, List.of(), split, 0, rejected, null, 0, reader);
       }
       List<Line> lines = reader.read(ndjson, source::lineNumber);
       BatchShare share = source.share;
@@ -243,16 +246,7 @@ public final class Batch {
             .filter(line -> line.where() == null && !line.restoresFilter())
             .forEach(line -> share.requireOwn(line.id.bytes()));
       }
-      return new Batch(
-          source,
-          schema,
-          lines,
-          null,
-          reader.heapBytes(),
-          rejected,
-          null,
-          0,
-          reader.selectsByWords());
+      return new Batch(source, schema, lines, null, reader.heapBytes(), rejected, null, 0, reader);
     } catch (RuntimeException failure) {
       var _ = source.heap.resize(0);
       Refusal why =
@@ -266,7 +260,7 @@ public final class Batch {
           null,
           why,
           source.lineNumber(reader.count() + 1),
-          false);
+          null);
     }
   }
 
@@ -301,6 +295,11 @@ public final class Batch {
     return isBulk;
   }
 
+  /** Whether it is only judged. It then has no key. */
+  public boolean isDryRun() {
+    return source.mode.isDryRun();
+  }
+
   /** How many of its patches may have their listings indexed again. */
   public int rewrites() {
     return rewrites;
@@ -324,14 +323,7 @@ public final class Batch {
     }
     return read(
         new Source(
-            source.ndjson,
-            source.onInvalid,
-            key,
-            digest,
-            null,
-            source.partitions,
-            source.heap,
-            true),
+            source.ndjson, source.mode, key, digest, null, source.partitions, source.heap, true),
         schema);
   }
 
@@ -341,6 +333,8 @@ public final class Batch {
       return null;
     } else if (selectsByWords) {
       return Formats.needsThisRelease("a write that selects by words or a phrase");
+    } else if (!limits.equals(MatchLimits.NONE)) {
+      return Formats.needsThisRelease("\"at_most\"");
     }
     return DottedNames.areIn(source.ndjson, schema)
         ? Formats.needsThisRelease("a write that names one attribute")
@@ -354,7 +348,7 @@ public final class Batch {
 
   /** The same request without its lines. Flushing it only puts the refusal under its key. */
   public Batch refusedFor(Refusal why) {
-    return new Batch(source, schema, List.of(), null, 0, null, why, 0, false);
+    return new Batch(source, schema, List.of(), null, 0, null, why, 0, null);
   }
 
   public static Line line(Operation operation, Schema schema) {

@@ -88,6 +88,10 @@ final class BatchReader {
     return lines.size();
   }
 
+  MatchLimits limits() {
+    return selectingLines == 0 ? MatchLimits.NONE : MatchLimits.of(lines);
+  }
+
   boolean selectsByWords() {
     return selectsByWords;
   }

@@ -23,7 +23,7 @@ import tessera.index.search.request.ListingFilter;
  *
  * @param where selects its listings, if it names none
  * @param precondition must hold for each of its listings
- * @param restored see {@link Operation.Dependent}, also for {@code forgets}
+ * @param restored see {@link Operation.Dependent}, also for {@code forgets} and {@code atMost}
  * @param filters those that it remembers or forgets
  */
 public record DependentOperation(
@@ -32,6 +32,7 @@ public record DependentOperation(
     @Nullable Increments increments,
     byte @Nullable [] restored,
     boolean forgets,
+    @Nullable Long atMost,
     List<ExactFilter> filters) {
   static DependentOperation of(Operation.Dependent operation, Schema schema) {
     String verb = operation.plain() instanceof Operation.Delete ? "delete_where" : "patch_where";
@@ -50,6 +51,7 @@ public record DependentOperation(
           operation.increments(),
           operation.restored(),
           operation.forgets(),
+          operation.atMost(),
           exactFilters(operation, schema));
     } catch (Refusal refusal) {
       throw refusal.at("line " + operation.line());

@@ -11,7 +11,7 @@ import tessera.store.id.Token;
 /** How one try of a batch ended. */
 public sealed interface WriteOutcome {
   /**
-   * The batch is committed, by this try or an earlier one with its key.
+   * The batch is committed, by this try or an earlier one with its key. A dry run would have been.
    *
    * @param stale null unless an operation had a version
    * @param matched how many listings each line with a filter selected; null unless there is one

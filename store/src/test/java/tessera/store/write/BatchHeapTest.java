@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.index.listing.OnInvalid;
 import tessera.index.listing.RejectedLine;
+import tessera.index.listing.WriteMode;
 import tessera.index.memory.HeapBudget;
 import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
@@ -27,7 +27,7 @@ class BatchHeapTest {
       var pool = new HeapPool(new HeapBudget(512 << 20));
       byte[] body = (valid + "\nx".repeat(INVALID)).getBytes(UTF_8);
       Batch batch =
-          Batch.parse(body, null, OnInvalid.SKIP, Schema.listings(), partitions, pool.open());
+          Batch.parse(body, null, WriteMode.SKIP, Schema.listings(), partitions, pool.open());
       assertThat(batch.rejected).hasSize(INVALID);
       assertThat(pool.takenBytes()).isGreaterThan((long) INVALID * RejectedLine.MAX_DETAIL_BYTES);
     }

@@ -53,7 +53,7 @@ record DependentLine(ObjectNode json, Schema schema) {
       line.putObject("patch").put("id", id).setAll(line.withObjectProperty("set"));
     }
     return line.without(
-        List.of("delete_where", "patch_where", "restore_filter", "set", "if", "add"));
+        List.of("delete_where", "patch_where", "restore_filter", "set", "if", "add", "at_most"));
   }
 
   Set<String> added() {

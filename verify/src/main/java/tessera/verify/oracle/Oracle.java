@@ -323,6 +323,7 @@ public final class Oracle {
           selection(new Snapshot(seq), seq, request, Filters.ofWrite(schemaAt(seq))).matches();
       selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
       matched.add(selected.size());
+      isRefused |= selected.size() > dependent.json().path("at_most").asLong(Long.MAX_VALUE);
       if (line.forgets) {
         filters.forget(dependent.whereAndIf(), schemaAt(seq));
       } else if (line.verb.equals("delete") && seq >= firstSeqThatRemembersFilters) {

@@ -325,6 +325,9 @@ public final class RandomBatches {
       } else {
         operation.set("delete_where", where).remove("delete");
       }
+      if (mayBeRefused && values.oneIn(6)) {
+        operation.put("at_most", random.nextInt(1 + values.idCount() / values.pick(List.of(1, 4))));
+      }
     }
   }
 

@@ -167,7 +167,7 @@ public final class Flush {
     versioning.begin(found.stream().map(Found::versions));
     for (int i = 0, from = 0; i < batches.size() && !isFull(); i++) {
       Batch batch = batches.get(i);
-      verdicts.add(judge(batch, from, !isWithheld.test(i)));
+      verdicts.add(judge(batch, from, !isWithheld.test(i) && !batch.isDryRun()));
       from += batch.lines.size();
     }
     live = listings.toIndex();

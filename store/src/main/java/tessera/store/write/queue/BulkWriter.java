@@ -2,6 +2,7 @@ package tessera.store.write.queue;
 
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
+import java.util.Optional;
 import tessera.index.Refusal;
 import tessera.store.file.Jobs;
 import tessera.store.keys.Receipt;
@@ -84,7 +85,14 @@ public final class BulkWriter implements BulkTask.Owner {
 
   @Override
   public void flushed(BulkTask task, BulkFlush.Result result) {
-    tail.append(result.commit(), result.payload());
+    Optional<Refusal> excess = task.request.batch().limits.objectionTo(result.receipt().matched());
+    if (excess.isPresent()) {
+      task.refuse(excess.get());
+      return;
+    }
+    if (!task.request.batch().isDryRun()) {
+      tail.append(result.commit(), result.payload());
+    }
     answer(task, result.receipt());
   }
 

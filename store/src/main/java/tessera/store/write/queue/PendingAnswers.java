@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
@@ -48,9 +49,11 @@ public final class PendingAnswers {
   /** It does not hold the batch, whose documents are large. */
   private record Waiter(Receipt receipt, boolean sameBody, Consumer<WriteOutcome> done) {}
 
-  /** A refusal that waits for the record at a position to be committed. */
+  /**
+   * A refusal, or the answer to a dry run, that waits for the record at a position to be committed.
+   */
   private record Judged(
-      WriteOutcome.Refused refusal, LogPosition position, Consumer<WriteOutcome> done) {}
+      Supplier<WriteOutcome> outcome, LogPosition position, Consumer<WriteOutcome> done) {}
 
   public PendingAnswers(StoreContext context, LogTail tail, long clusterId) {
     this.context = context;
@@ -64,6 +67,11 @@ public final class PendingAnswers {
 
   /** Answers once the receipt's batch is committed: this request, or an earlier with its key. */
   public void await(WriteRequest request, Receipt receipt) {
+    if (request.batch().isDryRun()) {
+      // It rests on what the listings hold, just as a refusal for that does.
+      sendOnceConfirmed(request, () -> preview(receipt));
+      return;
+    }
     Waiter waiter = new Waiter(receipt, receipt.isFor(request.batch().digest), request.done());
     Refusal refusal = receipt.refusal();
     if (refusal == null && receipt.seq() <= tail.committed().seq()) {
@@ -85,7 +93,7 @@ public final class PendingAnswers {
     }
     var outcome =
         waiter.sameBody ? new WriteOutcome.Refused(refusal.code(), refusal.detail(), true) : REUSED;
-    judged.add(new Judged(outcome, tail.staged().position(), waiter.done));
+    judged.add(new Judged(() -> outcome, tail.staged().position(), waiter.done));
     release();
   }
 
@@ -110,15 +118,25 @@ public final class PendingAnswers {
     refuse(
         request,
         _ -> true,
-        () -> {
-          LogPosition next = tail.staged().position().next();
-          judged.add(
-              new Judged(
-                  new WriteOutcome.Refused(refusal.code(), refusal.detail()),
-                  next,
-                  request.done()));
-          context.jobs().later(() -> reach(next));
-        });
+        () ->
+            sendOnceConfirmed(
+                request, () -> new WriteOutcome.Refused(refusal.code(), refusal.detail())));
+  }
+
+  private void sendOnceConfirmed(WriteRequest request, Supplier<WriteOutcome> outcome) {
+    LogPosition next = tail.staged().position().next();
+    judged.add(new Judged(outcome, next, request.done()));
+    context.jobs().later(() -> reach(next));
+  }
+
+  /** Its token names a committed state, which has all that the batch was judged on. */
+  private WriteOutcome preview(Receipt receipt) {
+    return new WriteOutcome.Saved(
+        tail.committed().token(clusterId, tail.committed().seq()),
+        receipt.missing(),
+        receipt.stale(),
+        receipt.matched(),
+        receipt.rejected());
   }
 
   /** If no record has come to this position, logs one that changes nothing. */
@@ -178,7 +196,8 @@ public final class PendingAnswers {
     }
     while (!judged.isEmpty() && !judged.element().position.isAfter(tail.committed().position())) {
       Judged each = judged.remove();
-      context.jobs().later(() -> each.done.accept(each.refusal));
+      WriteOutcome outcome = each.outcome.get();
+      context.jobs().later(() -> each.done.accept(outcome));
     }
   }
 

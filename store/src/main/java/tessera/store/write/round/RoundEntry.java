@@ -86,11 +86,27 @@ final class RoundEntry {
   }
 
   boolean isSupposedRefused() {
-    return isSupposedRefused;
+    return isSupposedRefused || batch().isDryRun();
   }
 
   void count(Verdict verdict) {
     verdicts.add(verdict);
+  }
+
+  /** Adds what no one partition can know: whether its filters select too much in all. */
+  void endPass() {
+    if (isAcceptedBulk()) {
+      batch()
+          .limits
+          .objectionTo(receipt(0).matched())
+          .ifPresent(excess -> count(Verdict.Refused.of(excess)));
+    }
+  }
+
+  private boolean isAcceptedBulk() {
+    return batch().isBulk()
+        && !verdicts.isEmpty()
+        && verdicts.stream().allMatch(Verdict.Accepted.class::isInstance);
   }
 
   boolean needsBuild() {
@@ -105,13 +121,19 @@ final class RoundEntry {
 
   /** Whether every partition applied it if all accept it, and none did otherwise. */
   boolean isSettled() {
+    if (batch().isDryRun()) {
+      // A builder supposes nothing of a batch with a filter, so that leaves the round once judged.
+      return !batch().isBulk();
+    }
     long accepting = all(Verdict.Accepted.class).count();
     return accepting == verdicts.size() ? !isSupposedRefused : isSupposedRefused || accepting == 0;
   }
 
   /** Whether it is judged no further. Room comes and goes, so the passes might never settle. */
   boolean isRefusedForTheRound() {
-    return batch().refusal != null || all(Verdict.Refused.class).anyMatch(this::stands);
+    return batch().refusal != null
+        || (batch().isDryRun() && isAcceptedBulk())
+        || all(Verdict.Refused.class).anyMatch(this::stands);
   }
 
   /** A batch with a filter is alone in its round, so no other pass could judge it otherwise. */

@@ -126,6 +126,7 @@ final class RoundPasses {
             own.get(i).count(vote.verdicts().get(i));
           }
         });
+    judged.forEach(RoundEntry::endPass);
     passes++;
     boolean isSettled = judged.stream().allMatch(RoundEntry::isSettled);
     boolean givesUp = passes >= MOST_PASSES || (passes > 1 && isLate);

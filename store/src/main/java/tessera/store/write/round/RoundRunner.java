@@ -377,8 +377,11 @@ public final class RoundRunner implements BatchLogger {
           replies.add(() -> answers.refuseJudged(entry.request, refusal));
           continue;
         }
+        if (refusal == null && !entry.batch().isDryRun()) {
+          seq++;
+        }
         Receipt receipt =
-            refusal == null ? entry.receipt(++seq) : Receipt.of(entry.batch().digest, refusal);
+            refusal == null ? entry.receipt(seq) : Receipt.of(entry.batch().digest, refusal);
         if (key != null) {
           remembered.put(key, receipt);
         }

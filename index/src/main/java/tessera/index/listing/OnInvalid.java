@@ -1,8 +1,0 @@
-package tessera.index.listing;
-
-/** What becomes of a batch that has invalid lines. */
-public enum OnInvalid {
-  REFUSE,
-  /** Its {@link ValidLines} are the batch. */
-  SKIP
-}
