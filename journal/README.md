@@ -45,6 +45,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Remembering a delete by filter](remembered-filters.md)
 - [Moving versions with an export](exporting-versions.md)
 - [Writes by filter, sums and preconditions](writes-by-filter.md)
+- [`at_most` and dry runs](guarded-writes.md)
 - [Skipping invalid lines, and backfills](skipping-invalid-lines.md)
 
 ## The speed of writes
@@ -172,6 +173,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 ## Clients and feeds
 
 - [The Java client](client.md)
+- [Clients for Python and JavaScript, and compressed answers](more-clients.md)
 - [Importing files that people saved](import.md)
 - [Deciding from the whole file](import-whole-file.md)
 - [The Kafka sink](kafka-sink.md)
@@ -199,6 +201,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Deleting what only a running 0.4.0 needed](deleting-0.4.0.md)
 - [Names in an object store are not used again](backup-names-in-object-stores.md)
 - [Raising the formats once, before any fix](formats-of-0.5.0.md)
+- [The Helm chart](kubernetes.md)
 
 ## Testing, measuring and the code
 

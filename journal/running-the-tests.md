@@ -79,3 +79,17 @@ The campaigns get only idle cycles, and would have met the limit of 3,000 s for 
 
 A model that wrote none of them read the three changed tests, and judged them as strict. No test now tears a merge of ids at each step.
 A profile of 96 seeds with partitions was flat, but for the rare wait of 11 minutes for spare files. The invariants took a fifth.
+
+## A whole check that failed for want of processors
+
+`6f097f8c` took 4,580 s on a slow machine, and four jobs failed. One was [a seed](bugs/checker-took-a-replaced-lag-limit.md). The output that we were shown was cut to its last 12 KB, so we know the cause of only one of the three tests of clusters. The run now ends with a short summary of every failure.
+
+In `CommandLineIT` an idle primary was silent for 4 s at its first write, and was rightly replaced. On a calm machine that write takes 0.36 s, in which the loop loads 370 classes. So that node had about a fifteenth of a core.
+`MovingIT` and `RandomRequestsIT` passed afterwards, the first on two cores. We take them to have starved too, which is not proved.
+
+| likely cause | mend |
+| --- | --- |
+| Linux shares the cores by session, and each server starts its own. A test that starts fifteen JVMs took fifteen shares from the other tests' clusters, and `nice` did not bind the servers of the known issues. | Each job has a cgroup, and so one share. That also ends whatever it leaves running. |
+| The idle priority does not protect a core's other half, nor a machine that its host slows as a whole. | Clusters start only once the other jobs have all started and the machine is under 60% busy, or those jobs are done. |
+
+A cluster of three nodes costs 32 s of processor time to start, and half a core while it idles, since its heartbeats are still interpreted. With the first compiler alone, and threads for four cores, that was 24 s. We kept the nodes' real options, and gave that one to Kafka's JVMs.

@@ -8,3 +8,5 @@ n8 was a builder without a standby. It had committed seq 3, and [showed seq 4 ea
 
 **Fix.** The invariant takes both from the snapshot that is served. That is stricter than before where an early round lowers the limit, and the limit in force still binds every node.
 `TwoRowsTest.aLoneBuilderIsFreeOfAPendingLagLimitThatWasReplaced` has the case, and failed before the fix. The seed passes.
+
+A model that did not write the change read it, and judged it as strict.

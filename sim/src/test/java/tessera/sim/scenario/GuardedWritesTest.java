@@ -12,7 +12,6 @@ import tessera.cluster.api.Caller;
 import tessera.index.listing.WriteMode;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
-import tessera.sim.world.World;
 import tessera.store.write.WriteOutcome;
 import tessera.verify.oracle.Oracle;
 import tessera.verify.random.RandomBatches;
@@ -34,41 +33,39 @@ class GuardedWritesTest extends Scenario {
         new RandomBatches(new Random(partitions), 16)
             .withVersions(0.3)
             .withDependentLines(0.4, true, _ -> true);
-      cluster = Cluster.running(world, Layout.of(3).withPartitions(partitions));
-      Oracle oracle = new Oracle(cluster.layout().schema());
-      long seq = 0;
-      int guarded = 0;
-      for (int i = 0; i < 250; i++) {
-        String key = "key-" + i;
-        byte[] batch = batches.batch(4);
-        WriteOutcome foretold = cluster.await(submit(batch, key, WriteMode.DRY_RUN));
-        if (foretold instanceof WriteOutcome.Saved preview) {
-          assertThat(preview.token().seq()).as("a dry run takes no seq").isEqualTo(seq);
-        }
-
-        // Others share its flush or its round.
-        List<CompletableFuture<WriteOutcome>> beside =
-            Stream.generate(() -> submit(batches.batch(4), key, WriteMode.DRY_RUN))
-                .limit(2)
-                .toList();
-        WriteOutcome outcome = cluster.await(submit(batch, key, WriteMode.REFUSE));
-        beside.forEach(cluster::await);
-
-        if (oracle.refuses(oracle.prepare(batch))) {
-          assertThat(List.of(foretold, outcome))
-              .as("%s is refused by the oracle", new String(batch, UTF_8))
-              .hasOnlyElementsOfType(WriteOutcome.Refused.class);
-          guarded += ((WriteOutcome.Refused) outcome).detail().contains("at_most") ? 1 : 0;
-        } else {
-          assertThat(List.of(foretold, outcome))
-              .map(GuardedWritesTest::effects)
-              .containsOnly(oracle.apply(batch));
-          assertThat(((WriteOutcome.Saved) outcome).token().seq())
-              .as("a dry run takes no seq")
-              .isEqualTo(++seq);
-        }
+    cluster = Cluster.running(world, Layout.of(3).withPartitions(partitions));
+    Oracle oracle = new Oracle(cluster.layout().schema());
+    long seq = 0;
+    int guarded = 0;
+    for (int i = 0; i < 250; i++) {
+      String key = "key-" + i;
+      byte[] batch = batches.batch(4);
+      WriteOutcome foretold = cluster.await(submit(batch, key, WriteMode.DRY_RUN));
+      if (foretold instanceof WriteOutcome.Saved preview) {
+        assertThat(preview.token().seq()).as("a dry run takes no seq").isEqualTo(seq);
       }
-      assertThat(guarded).isPositive();
+
+      // Others share its flush or its round.
+      List<CompletableFuture<WriteOutcome>> beside =
+          Stream.generate(() -> submit(batches.batch(4), key, WriteMode.DRY_RUN)).limit(2).toList();
+      WriteOutcome outcome = cluster.await(submit(batch, key, WriteMode.REFUSE));
+      beside.forEach(cluster::await);
+
+      if (oracle.refuses(oracle.prepare(batch))) {
+        assertThat(List.of(foretold, outcome))
+            .as("%s is refused by the oracle", new String(batch, UTF_8))
+            .hasOnlyElementsOfType(WriteOutcome.Refused.class);
+        guarded += ((WriteOutcome.Refused) outcome).detail().contains("at_most") ? 1 : 0;
+      } else {
+        assertThat(List.of(foretold, outcome))
+            .map(GuardedWritesTest::effects)
+            .containsOnly(oracle.apply(batch));
+        assertThat(((WriteOutcome.Saved) outcome).token().seq())
+            .as("a dry run takes no seq")
+            .isEqualTo(++seq);
+      }
+    }
+    assertThat(guarded).isPositive();
   }
 
   private static Oracle.Outcome effects(WriteOutcome outcome) {
