@@ -33,7 +33,7 @@ CORES = len(os.sched_getaffinity(0))
 LIMIT_S = 4800
 UNKNOWN_S = 60
 # Short classes share a JVM, since compiling the product anew would take most of their time.
-CLASSES_IN_A_BUNDLE = 10
+CLASSES_IN_A_BUNDLE = defaultdict(lambda: 10, sim=20)
 KEEPS_TIME = re.compile(r"Timeout|nanoTime|Thread\.sleep")
 SHOWN_CHARS = 30_000
 SUMMARY_CHARS = 8000
@@ -87,6 +87,18 @@ def pom_value(module: Path, path: str) -> str:
     return next(value for value in found if value)
 
 
+def cheaper_jvm(module: str, name: str) -> str:
+    """The optimising compiler would take over half of most jobs' time. See journal/running-the-tests.md."""
+    if name in ("WeakeningTest", "UnaidedSearchTest"):
+        return "-XX:+UseParallelGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m"
+    if module == "sim":
+        return "-XX:+UseParallelGC -XX:+UseCompactObjectHeaders"
+    if name.endswith("-bits"):
+        return ""  # These are for what that compiler makes of vectors.
+    return ("-XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:Tier4InvocationThreshold=150000"
+            " -XX:Tier4MinInvocationThreshold=20000 -XX:Tier4CompileThreshold=450000 -XX:Tier4BackEdgeThreshold=400000")
+
+
 def junit(module: Path, pool: Pool, name: str, selection: list[str], options: list[str]) -> Job:
     target = module / "target"
     class_path = [str(target / "test-classes"), str(target / "classes"), (target / "test.classpath").read_text()]
@@ -94,6 +106,8 @@ def junit(module: Path, pool: Pool, name: str, selection: list[str], options: li
     jvm = jvm.replace("${project.version}", pom_value(ROOT, "./version"))
     if HUGE_PAGES.exists() and "[madvise]" in HUGE_PAGES.read_text():
         jvm += " -XX:+UseTransparentHugePages"
+    if pool is Pool.COMPUTING:
+        jvm += " " + cheaper_jvm(module.name, name)
     if pool is Pool.CLUSTERS:
         options = [*options, f"-Dtessera.home={ROOT}"]
     return Job(f"{module.name}/{name}", pool, module, [
@@ -133,7 +147,7 @@ def jobs_of(module: Path, times: dict[str, float], options: list[str], may_bundl
             jobs += [junit(module, pool, f"{file.stem}-{bits}-bits", [*select, "--include-tag=vectors"],
                            [*options, f"-XX:MaxVectorSize={bits // 8}", f"-Dtessera.maxVectorBits={bits}"])
                      for bits in (256, 128)]
-    bundles = ceil(len(short) / CLASSES_IN_A_BUNDLE)
+    bundles = ceil(len(short) / CLASSES_IN_A_BUNDLE[module.name])
     return jobs + [junit(module, Pool.COMPUTING, f"bundle-{n + 1}", sum(short[n::bundles], []), options) for n in range(bundles)]
 
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Only Java had a client. A generated one cannot follow the nodes, carry tokens, repeat under one key, settle or resume an export, and each of those had been a bug of the Java client at some time.
-That client has 5,400 lines, and the new ones were to be small. Each has about 700.
+That client has 5,400 lines, and the new ones were to be small. Each has under 900.
 
 ## What was left out, and what stands in for it
 

@@ -38,9 +38,7 @@ class ApiContractIT extends InBothLayouts {
 
   @Test
   void aGuardCountsAllPartitionsAndADryRunChangesNothing() throws Exception {
-    for (int n = 0; n < 12; n++) {
-      write("{'put':{'id':'guarded-" + n + "','seller':'guarded'}}");
-    }
+    write(IntStream.range(0, 12).mapToObj("{'put':{'id':'guarded-%d','seller':'guarded'}}"::formatted).collect(joining("\n")));
     String delete =
         "{'delete':{'id':'unguarded'}}\n{'delete_where':{'seller':'guarded'},'at_most':%s}";
     for (String target : List.of("/v1/writes", "/v1/writes?dry_run=true")) {
