@@ -31,3 +31,8 @@ Their speed was not measured. No test has a forced recovery or a balancer under 
 An export is compressed slice by slice on its own pool, so that the work counts as the export's and not as the event loop's. The JDK's gzip stream could not do that: a slice is thrown away when its pin must be renewed, and a deflater would have to live as long as the slowest reader.
 Gzip members in a row would have been simpler, but many clients stop after the first. So each slice is deflated apart, and the loop keeps only the checksum.
 `fetch` asks for gzip by default, so the JavaScript client asks for none.
+
+## `/v1/suggest`
+
+It is spelt out as a search before the key's restrictions are applied, and the hits are cut from the finished answer. So the executor, the partitions and the sharing of identical searches know nothing of it.
+An earlier version passed a flag down to the writer of hits. Cutting costs a parse of about a kilobyte, and was not timed.

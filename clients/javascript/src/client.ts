@@ -79,6 +79,11 @@ export class Session {
     return results.map((result) => ({ ...result, snapshot, token }));
   }
 
+  /** Completes what a shopper has typed. */
+  suggest(request: Api.SuggestRequest): Promise<Api.Suggestions> {
+    return this.#read(request, (carried) => this.cluster.read("/v1/suggest", carried));
+  }
+
   /** With `fresh: true` it sees every write that was acknowledged before the call, to any client. */
   async get(id: Api.Id, request: Api.GetRequest = {}): Promise<Api.Listing | undefined> {
     return (await this.getMany([id], request))[0];

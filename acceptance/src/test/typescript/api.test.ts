@@ -71,6 +71,13 @@ test("one listing is put, patched, read and deleted", async () => {
   assert.equal(gone.error?.code, "not_found");
 });
 
+test("what is typed is completed", async () => {
+  const query = { q: "red ke", limit: 1, ...fresh };
+  assert.deepEqual((await ok(api.POST("/v1/suggest", { body: query }))).suggestions, ["red kettle"]);
+  assert.deepEqual((await ok(api.GET("/v1/suggest", { params: { query } }))).suggestions, ["red kettle"]);
+  assert((await api.OPTIONS("/v1/suggest")).response.ok);
+});
+
 test("a listing is named by a parameter", async () => {
   const params = { query: { id: "shop//1" } };
   await ok(api.PUT("/v1/listings", { params: { ...params, header: newKey() }, body: { stock: 1 } }));

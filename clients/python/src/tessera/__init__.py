@@ -3,7 +3,7 @@
 from tessera._client import Client, Session, connect
 from tessera._errors import OutcomeUnknownError, RefusedError, TesseraError, UnavailableError
 from tessera._export import Export
-from tessera._types import Bucket, Change, Listing, Page, Rejection, Total, Written
+from tessera._types import Bucket, Change, Listing, Page, Rejection, Suggestions, Total, Written
 
 __all__ = [
     "Bucket",
@@ -16,6 +16,7 @@ __all__ = [
     "RefusedError",
     "Rejection",
     "Session",
+    "Suggestions",
     "TesseraError",
     "Total",
     "UnavailableError",

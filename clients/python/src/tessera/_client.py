@@ -7,7 +7,7 @@ from tessera._cluster import Cluster
 from tessera._errors import RefusedError
 from tessera._export import Export, Line
 from tessera._transport import Transport, encode
-from tessera._types import Change, Listing, Page, Written
+from tessera._types import Change, Listing, Page, Suggestions, Written
 from tessera._writes import Writes, new_key
 
 T = TypeVar("T")
@@ -77,6 +77,11 @@ class Session:
             each | {name: answer[name] for name in ("snapshot", "token")} for each in answer["results"]
         ]
         return pages
+
+    def suggest(self, q: str, **request: Any) -> Suggestions:
+        """Completes what a shopper has typed."""
+        answer: Suggestions = self._read("/v1/suggest", {**request, "q": q})
+        return answer
 
     def get(self, id: str | int, **terms: Any) -> Listing | None:
         """With `fresh=True` it sees every write that was acknowledged before the call, to any client."""

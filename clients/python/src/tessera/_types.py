@@ -40,6 +40,13 @@ class Page(TypedDict):
     profile: NotRequired[dict[str, dict[str, int]]]
 
 
+class Suggestions(TypedDict):
+    snapshot: int
+    token: str
+    corrected: NotRequired[str]
+    suggestions: list[str]
+
+
 class Rejection(TypedDict):
     line: int
     code: str

@@ -38,7 +38,10 @@ class ApiContractIT extends InBothLayouts {
 
   @Test
   void aGuardCountsAllPartitionsAndADryRunChangesNothing() throws Exception {
-    write(IntStream.range(0, 12).mapToObj("{'put':{'id':'guarded-%d','seller':'guarded'}}"::formatted).collect(joining("\n")));
+    write(
+        IntStream.range(0, 12)
+            .mapToObj("{'put':{'id':'guarded-%d','seller':'guarded'}}"::formatted)
+            .collect(joining("\n")));
     String delete =
         "{'delete':{'id':'unguarded'}}\n{'delete_where':{'seller':'guarded'},'at_most':%s}";
     for (String target : List.of("/v1/writes", "/v1/writes?dry_run=true")) {

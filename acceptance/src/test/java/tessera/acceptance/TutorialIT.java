@@ -74,7 +74,7 @@ class TutorialIT {
                 .redirectErrorStream(true)
                 .start();
         assertThat(run.inputReader(UTF_8).lines())
-            .containsExactly("KT-100 KT-104", "precondition_failed 2");
+            .containsExactly("KT-100 KT-104", "cast iron", "precondition_failed 2");
         assertThat(run.waitFor()).isZero();
       }
     }

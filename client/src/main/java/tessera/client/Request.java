@@ -85,6 +85,10 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     return json("POST", "/v1/searches", json);
   }
 
+  static Request suggest(String json) {
+    return json("POST", "/v1/suggest", json);
+  }
+
   static Request gets(String json) {
     return json("POST", "/v1/gets", json);
   }

@@ -56,6 +56,15 @@ public sealed class Session permits Tessera {
     return MultiSearch.pagesOf(read(joined, terms -> fetch(Request.searches(terms.toString()))));
   }
 
+  /**
+   * Completes what a shopper has typed. The query may have filters and a scope, and its {@link
+   * Query#limit} is the number of suggestions, which is 5 by default.
+   */
+  public Suggestions suggest(Query typed) {
+    var answer = new Page(read(typed, terms -> fetch(Request.suggest(terms.toString()))));
+    return new Suggestions(answer.corrected(), answer.suggestions());
+  }
+
   public Optional<Listing> get(String id) {
     return get(id, Query.all());
   }

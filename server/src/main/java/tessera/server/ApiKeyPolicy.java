@@ -26,7 +26,7 @@ public final class ApiKeyPolicy implements AccessPolicy {
   private static final Response FOREIGN_ORIGIN = forbidden("Origin: is not one of this key's");
   private static final Response TOO_FAST =
       Problem.of(Refusal.Code.OVERLOADED, "this key is over its rate").toResponse();
-  private static final Set<String> SEARCH_ROUTES = Set.of("search", "searches");
+  private static final Set<String> SEARCH_ROUTES = Set.of("search", "searches", "suggest");
 
   private record Known(byte[] secret, ApiKey key, @Nullable RateLimit rate) {
     static Known of(ApiKey key) {

@@ -14,7 +14,8 @@ import tessera.server.read.Warmup;
  * Thread-safe.
  */
 final class HttpServerHealth implements ServerHealth {
-  private static final Set<String> READ_ROUTES = Set.of("search", "searches", "get", "gets");
+  private static final Set<String> READ_ROUTES =
+      Set.of("search", "searches", "suggest", "get", "gets");
 
   private final Service service;
   private final Warmup warmup;

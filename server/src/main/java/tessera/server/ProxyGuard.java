@@ -21,7 +21,8 @@ final class ProxyGuard {
   /** The starts of the paths whose GET takes arguments. */
   private static final List<String> HARMLESS_IF_LATE = List.of("/v1/writes/settle", "/v1/offsets");
 
-  private static final List<String> READS = List.of("/v1/search", ListingIds.PATH, "/v1/config");
+  private static final List<String> READS =
+      List.of("/v1/search", "/v1/suggest", ListingIds.PATH, "/v1/config");
 
   private record Hazard(String word, Predicate<Exchange> isIn, Response refusal) {
     Hazard(String word, Predicate<Exchange> isIn, String advice) {

@@ -94,7 +94,10 @@ final class Routes implements Application {
         "/v1/searches",
         "searches",
         queued(previous.orPost("/v1/searches", searches::searches)));
-    for (String path : List.of("/v1/search", "/v1/searches")) {
+    for (String method : List.of("GET", "POST")) {
+      add(SEARCH, method, "/v1/suggest", "suggest", queued(searches::suggest));
+    }
+    for (String path : List.of("/v1/search", "/v1/searches", "/v1/suggest")) {
       add(PUBLIC, "OPTIONS", path, PREFLIGHT, exchange -> exchange.respond(MAY_SEND_A_KEY));
     }
     add(SEARCH, "POST", "/v1/gets", "gets", queued(previous.orPost("/v1/gets", searches::gets)));

@@ -127,6 +127,49 @@ paths:
                   results: {type: array, items: {$ref: "#/components/schemas/Result"}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/suggest:
+    options:
+      operationId: preflightSuggest
+      tags: [reads]
+      summary: A browser's CORS preflight, which passes if some key has its origin
+      security: []
+      responses:
+        "200":
+          description: Empty.
+          content:
+            text/plain:
+              schema: {type: string}
+    post:
+      operationId: suggest
+      tags: [reads]
+      summary: Complete what a shopper has typed so far, from the listings that match it best
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SuggestRequest"}
+      responses:
+        "200": {$ref: "#/components/responses/Suggestions"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: simpleSuggest
+      tags: [reads]
+      summary: The same, with the members as parameters
+      parameters:
+        - {name: q, in: query, schema: {type: string}}
+        - {name: in, in: query, explode: false, schema: {type: array, items: {type: string}}}
+        - {name: typos, in: query, schema: {type: boolean}}
+        - {name: scope, in: query, description: As JSON., schema: {type: string}}
+        - {name: filter, in: query, description: As JSON., schema: {type: string}}
+        - {name: exclude, in: query, description: As JSON., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 20}}
+        - $ref: "#/components/parameters/token"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200": {$ref: "#/components/responses/Suggestions"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/gets:
     post:
       operationId: getListings
@@ -931,6 +974,11 @@ components:
             additionalProperties: true
 
   responses:
+    Suggestions:
+      description: The completions, the commonest first.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Suggestions"}
     Found:
       description: The listing. An absent one gets 404, which names its snapshot too.
       content:
@@ -1212,6 +1260,26 @@ components:
       allOf:
         - $ref: "#/components/schemas/Search"
         - $ref: "#/components/schemas/Terms"
+    SuggestRequest:
+      allOf:
+        - $ref: "#/components/schemas/Terms"
+        - type: object
+          properties:
+            q: {type: string, description: What has been typed so far.}
+            in: {type: array, minItems: 1, items: {type: string}, description: As in a search.}
+            typos: {type: boolean, description: "Default: true."}
+            scope: {$ref: "#/components/schemas/Conditions"}
+            filter: {$ref: "#/components/schemas/Conditions"}
+            exclude: {$ref: "#/components/schemas/Conditions"}
+            limit: {type: integer, minimum: 0, maximum: 20, description: "Default: 5."}
+    Suggestions:
+      type: object
+      required: [snapshot, token, suggestions]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Seq"}
+        token: {$ref: "#/components/schemas/Token"}
+        corrected: {type: string, description: "`q` with its typos mended, if it had any."}
+        suggestions: {type: array, items: {type: string}}
     SearchesRequest:
       allOf:
         - $ref: "#/components/schemas/Terms"

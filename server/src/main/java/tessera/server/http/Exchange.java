@@ -17,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Caller;
@@ -46,6 +47,7 @@ public final class Exchange implements Requester {
   private volatile @Nullable ApiKey key;
   private volatile @Nullable String allowedOrigin;
   private volatile @Nullable Observer observer;
+  private volatile @Nullable UnaryOperator<Response> edit;
   private @Nullable Response declined;
 
   /** Hears how an exchange that counts in the metrics has ended, on its event loop. */
@@ -125,6 +127,11 @@ public final class Exchange implements Requester {
     declined = refusal;
   }
 
+  /** Has its answer changed before it is sent, unless that is a refusal. */
+  public void editSuccess(UnaryOperator<Response> change) {
+    edit = change;
+  }
+
   public void observe(Observer ending) {
     observer = ending;
   }
@@ -202,7 +209,10 @@ public final class Exchange implements Requester {
     ResponseHead.Persistence persistence = persistence();
     String code = response.code();
     boolean withBody = !head.method().equals(HttpMethod.HEAD);
-    Response sent = tellsTime ? connection.clock().addReadingTo(response) : response;
+    UnaryOperator<Response> change = edit;
+    Response edited =
+        change != null && code.equals(Response.OK) ? change.apply(response) : response;
+    Response sent = tellsTime ? connection.clock().addReadingTo(edited) : edited;
     String origin = allowedOrigin;
     if (origin != null) {
       sent = sent.withHeader("access-control-allow-origin", origin).withHeader("vary", "origin");

@@ -4,7 +4,7 @@ import { byId, bytes, count, duration, html, redraw, svg } from "./dom.js";
 
 const KEPT_SCRAPES = 61;
 const LATENCY_SCRAPES = 10;
-const READS = ["search", "searches", "get", "gets"];
+const READS = ["search", "searches", "suggest", "get", "gets"];
 const WRITES = ["writes", "put", "patch", "delete"];
 
 const scrapes = [];
