@@ -328,6 +328,20 @@ public final class Query {
                 .put("limit", limit)));
   }
 
+  /** Adds a {@link #sidebarFacet} of the paths just below one, which ends with "/" or is empty. */
+  public Query childrenFacet(String field, String parent) {
+    return withMore(
+        "facets",
+        List.of(
+            facetOf(field).put("ignore_own_filter", true).put("prefix", parent).put("depth", 1)));
+  }
+
+  /** Adds a {@link #sidebarFacet} of the keywords whose words start as some typed ones do. */
+  public Query searchedFacet(String field, String typed) {
+    return withMore(
+        "facets", List.of(facetOf(field).put("ignore_own_filter", true).put("q", typed)));
+  }
+
   /**
    * Adds a {@link #sidebarFacet} of keywords that counts the values of {@link #distinct}, and not
    * listings.

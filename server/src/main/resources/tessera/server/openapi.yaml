@@ -1530,6 +1530,9 @@ components:
               maximum: 100
               description: For a decimal or an integer, up to so many round ranges from its least value to its greatest.
             prefix: {type: string, description: List only the keywords that start so.}
+            depth: {type: integer, minimum: 1, maximum: 100, description: List only the paths of at most so many levels past `prefix`.}
+            separator: {type: string, minLength: 1, maxLength: 200, description: "What parts the levels of a path. Default: `/`."}
+            q: {type: string, maxLength: 200, description: "List only the keywords in which each of these words starts a word, whatever the case and accents."}
             limit: {type: integer, minimum: 0, maximum: 1000, description: "Default: `facet_limit`."}
             distinct: {type: boolean, description: Count the search's `distinct` values in place of listings.}
             ignore_own_filter:
@@ -1743,7 +1746,7 @@ components:
     Language:
       type: string
       description: A synonym rule that names one applies only in the fields that do.
-      enum: [cs, da, de, en, es, fi, fr, it, nl, "no", pt, ru, sv, tr]
+      enum: [ar, bg, bn, ca, ckb, cs, da, de, el, en, es, et, eu, fa, fi, fr, ga, gl, hi, hu, hy, id, it, ja, ko, lt, lv, ne, nl, "no", pl, pt, pt-br, ro, ru, sr, sv, ta, te, th, tr, uk, zh]
     Schema:
       type: object
       required: [fields, rank]

@@ -46,6 +46,21 @@ class ConfigChangeTest {
   }
 
   @Test
+  void whatAnEarlierReleaseCannotReadOfLanguagesWaitsForTheFormats() {
+    Config mixed =
+        new Config(Schema.listings().changedBy("{\"analysis\": 5}").toJson(), Limits.DEFAULT)
+            .withFormats(Formats.PREVIOUS);
+    var rule =
+        new ConfigChange.SetSynonyms("[{\"words\":[\"a\",\"b\"],\"language\":\"de\"}]", null);
+    var word = new ConfigChange.SetSynonyms("[{\"words\":[\"a\",\"language\"]}]", null);
+    var polish = new ConfigChange.AddFields("{\"pl\":{\"type\":\"text\",\"language\":\"pl\"}}");
+
+    assertThatThrownBy(() -> rule.applyTo(mixed, 1)).hasMessageContaining("needs every node");
+    assertThat(word.applyTo(mixed, 1).synonyms().json()).isEqualTo(word.json());
+    assertThatThrownBy(() -> polish.applyTo(mixed, 1)).hasMessageContaining("needs analysis 6");
+  }
+
+  @Test
   void aReindexReachesAnAnalysisOnlyOnceEveryNodeReadsIt() {
     String second = Schema.listings().changedBy("{\"analysis\": 2}").toJson();
     Config risen = new Config(second, Limits.DEFAULT);

@@ -96,8 +96,11 @@ final class SchemaFile {
     for (Map.Entry<String, JsonNode> entry : definitions.properties()) {
       try {
         Field field = field(fields.size(), entry.getKey(), entry.getValue());
-        require(
-            field.language() == null || analysis > Analysis.OLDEST_VERSION, needs("a language", 2));
+        Language language = field.language();
+        if (language != null) {
+          int least = language.firstAnalysis();
+          require(analysis >= least, needs(least == 2 ? "a language" : "this language", least));
+        }
         if (field.type() != FieldType.ID) {
           fields.add(field);
         }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
@@ -99,9 +100,17 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
     return version > 3;
   }
 
-  /** They are all that version 5 changes. */
-  private GermanCuts germanCuts() {
-    return version > 4 ? GermanCuts.FIFTH : GermanCuts.THIRD;
+  /** Whether a field of a language has the parts of its compounds. Version 5 changes only that. */
+  boolean cutsCompoundsOf(@Nullable Language language) {
+    return CompoundCuts.of(language, this) != null;
+  }
+
+  /**
+   * Whether it has the {@link GroupedCodes}, {@link JoinedWords}, {@link MeasureSigns} and {@link
+   * TurkishNouns} of version 6, and cuts more compounds than German ones.
+   */
+  boolean hasSixthRules() {
+    return version >= SIXTH_VERSION;
   }
 
   /** Whether it has the {@link WholeMeasures} of version 6. */
@@ -170,6 +179,13 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
   }
 
   private List<TextPassage> readingsToStem(TextPassage text) {
+    List<TextPassage> all = withAndWithoutMarks(text);
+    return hasSixthRules() && JoinedWords.hasHalfSpace(text.text)
+        ? Stream.concat(all.stream(), Stream.of(JoinedWords.apart(all.getFirst()))).toList()
+        : all;
+  }
+
+  private List<TextPassage> withAndWithoutMarks(TextPassage text) {
     if (!readsRaisedMarks() || !RaisedMarks.areIn(text.text)) {
       return List.of(text);
     }
@@ -181,7 +197,7 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
   private void indexStems(
       String text, Language language, WordLimit wordLimit, Consumer<String> stems) {
     if (isRevised()) {
-      Stems.index(text, language, germanCuts(), wordLimit, stems);
+      Stems.index(text, language, this, wordLimit, stems);
     } else {
       language.indexStems(text, stems);
     }
@@ -313,6 +329,12 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
     if (!speltOut.text.equals(text.text)) {
       addSpellings(speltOut, wordLimit, written, sink);
     }
+    if (hasSixthRules() && !Folding.isAscii(text.text)) {
+      TextPassage typable = MeasureSigns.read(JoinedWords.apart(text));
+      if (!typable.text.equals(text.text)) {
+        addSpellings(typable, wordLimit, written, sink);
+      }
+    }
     if (isExtended()) {
       ModelNames.addParts(isRevised() ? text.folded(Folding::keepingCase) : text, written);
     }
@@ -324,6 +346,14 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
     }
     String folded = Folding.fold(text);
     return isExtended() ? Scripts.fold(Numbers.withZeroBeforePoint(folded)) : folded;
+  }
+
+  /** A listing has its {@link MeasureSigns} both ways, and a query only as they are typed. */
+  String foldQuery(String text) {
+    return fold(
+        hasSixthRules() && !Folding.isAscii(text)
+            ? MeasureSigns.read(TextPassage.of(text)).text
+            : text);
   }
 
   static String foldByNewestRules(String text) {
@@ -357,6 +387,9 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
       for (TextPiece piece : pieces) {
         folded.point(piece);
         Plurals.hiddenStart(piece.typed()).ifPresent(written);
+        if (hasSixthRules()) {
+          JoinedWords.withoutArticle(piece.text()).forEach(written);
+        }
       }
       Quantities.read(
           folded.text,
@@ -372,6 +405,9 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
               written.accept(Plurals.fold(quantity.text()));
             }
           });
+      if (hasSixthRules()) {
+        GroupedCodes.index(folded, pieces, wordLimit, extra);
+      }
     } else if (isExtended()) {
       List<TextPassage> others =
           folded.text.length() > MAX_RESPELT_CHARS ? List.of() : Numbers.respellings(folded);

@@ -59,4 +59,12 @@ final class Ascii {
   static byte lower(byte c) {
     return (byte) (c | 0x20);
   }
+
+  static int countDigits(String word) {
+    int digits = 0;
+    for (int i = 0; i < word.length(); i++) {
+      digits += isDigit(word.charAt(i)) ? 1 : 0;
+    }
+    return digits;
+  }
 }

@@ -123,7 +123,7 @@ public final class CertainWords {
   private Set<String> guessedStemsOf(TextPiece piece, Language language) {
     Set<String> stems = new HashSet<>(Stems.ofOtherNumber(piece, language));
     if (piece.text().contains("'") && !piece.isPossessive()) {
-      Stems.of(piece, language, stems::add);
+      Stems.of(piece, language, analysis, stems::add);
       stems.removeAll(stemsOf(piece.text(), language));
     }
     return stems;
@@ -164,6 +164,9 @@ public final class CertainWords {
   }
 
   private void addSpelling(int from, int to, String word) {
+    if (analysis.hasSixthRules() && JoinedWords.isArabic(word)) {
+      return; // The index also has it for what is left of a longer word.
+    }
     Signs sign =
         numbersOf(from, from + 1)
             .map(Signed::sign)
@@ -213,6 +216,12 @@ public final class CertainWords {
       Set<String> indexed = wordsOf(values);
       List<String> all = foldings.stream().flatMap(List::stream).toList();
       Map<String, Set<Signs>> signs = numbers.isEmpty() ? Map.of() : Signs.byNumber(all);
+      if (analysis.hasSixthRules() && !numbers.isEmpty()) {
+        // Numbers that stand apart need not be one code, but thousands are one number.
+        GroupedCodes.spacedIn(all).stream()
+            .filter(code -> !signs.containsKey(code.replaceFirst("\\D+$", "")))
+            .forEach(indexed::remove);
+      }
       for (Respelt range : respelt) {
         if (indexed.contains(range.word)
             && hasItsSigns(range, signs)
@@ -226,7 +235,7 @@ public final class CertainWords {
     return count > 0 && held.cardinality() == count;
   }
 
-  /** Those that they are indexed by, but for the parts of German compounds. */
+  /** Those that they are indexed by, but for the parts of compounds. */
   private Set<String> wordsOf(List<Value> values) {
     Set<String> words = new HashSet<>();
     for (Value value : values) {
@@ -244,7 +253,8 @@ public final class CertainWords {
   private Set<String> stemsOf(String text, @Nullable Language language) {
     Set<String> stems = new HashSet<>();
     if (language != null && analysis.isRevised()) {
-      Stems.ofWholeWords(String.join(" ", Tokens.wholeWordsOf(text)), language, stems::add);
+      Stems.ofWholeWords(
+          String.join(" ", Tokens.wholeWordsOf(text)), language, analysis, stems::add);
     } else if (language != null) {
       Set<String> whole = Set.copyOf(Tokens.wholeWordsOf(text));
       language.stem(

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The parts of German compounds as version 2 stores them. See {@link GermanCompounds}. */
+/** The parts of German compounds as version 2 stores them. See {@link CompoundWord}. */
 final class FirstGermanCompounds {
   private static final int MIN_PART_LETTERS = 4;
   private static final int MIN_FIRST_LETTERS = 3;

@@ -36,7 +36,37 @@ public enum Language {
   FINNISH("fi", "ja"),
   CZECH("cs", "do na se ze"),
   RUSSIAN("ru", "и для с из на в"),
-  TURKISH("tr", "ve için icin ile");
+  TURKISH("tr", "ve için icin ile"),
+  // These came with analysis 6.
+  ARABIC("ar", "من في مع"),
+  ARMENIAN("hy", "եւ ու համար"),
+  BASQUE("eu", "eta"),
+  BENGALI("bn", "এবং ও জন্য"),
+  BRAZILIAN("pt-br", "os as um uma para com de da do das dos em"),
+  BULGARIAN("bg", "и за с от на в"),
+  CATALAN("ca", "el la els les un una per amb de del"),
+  CHINESE("zh", ""),
+  ESTONIAN("et", "ja"),
+  GALICIAN("gl", "os as un unha para con de da do das dos en"),
+  GREEK("el", "και για με από απο το τα"),
+  HINDI("hi", "और का की के लिए"),
+  HUNGARIAN("hu", "az és es egy"),
+  INDONESIAN("id", "dan untuk dengan dari di"),
+  IRISH("ga", "an na agus le"),
+  JAPANESE("ja", ""),
+  KOREAN("ko", ""),
+  LATVIAN("lv", "un ar"),
+  LITHUANIAN("lt", "ir su iš is"),
+  NEPALI("ne", "र लागि"),
+  PERSIAN("fa", "و برای با از در"),
+  POLISH("pl", "i do dla na z ze w"),
+  ROMANIAN("ro", "și şi si de cu pentru din"),
+  SERBIAN("sr", "i za sa od и за са од"),
+  SORANI("ckb", "و بۆ لە"),
+  TAMIL("ta", "மற்றும்"),
+  TELUGU("te", "మరియు కోసం"),
+  THAI("th", ""),
+  UKRAINIAN("uk", "і та для з із на в");
 
   /** What every stem starts with, and no other word. */
   public static final char STEM_SIGN = '~';
@@ -60,17 +90,22 @@ public enum Language {
     }
     throw INVALID_REQUEST.because(
         "\"language\" must be one of "
-            + Stream.of(values()).map(Language::code).collect(joining(", ")));
+            + Stream.of(values()).map(Language::code).sorted().collect(joining(", ")));
   }
 
-  /** Its ISO 639-1 code, by which a schema names it. */
+  /** The oldest analysis that has it. */
+  public int firstAnalysis() {
+    return compareTo(ARABIC) < 0 ? 2 : Analysis.SIXTH_VERSION;
+  }
+
+  /** Its BCP 47 tag in small letters, by which a schema names it. */
   public String code() {
     return code;
   }
 
   /** In small letters, both with their accents and without. */
   Set<String> stopWords() {
-    return Set.of(stopWords.split(" ", -1));
+    return stopWords.isEmpty() ? Set.of() : Set.of(stopWords.split(" ", -1));
   }
 
   /**

@@ -44,6 +44,17 @@ final class MeasureUnits {
           ct count\
           """);
 
+  /** These widen only queries, from analysis 6 on. The others also decide the stored words. */
+  private static final Map<String, List<String>> LATER_NAMES =
+      byName(
+          """
+          um micron micrometer micrometre
+          ug mcg microgram
+          ul microliter microlitre
+          uf mfd microfarad
+          kohm kiloohm kilohm\
+          """);
+
   private static final Set<String> LENGTHS = Set.of("inch", "ft", "yd", "mm", "cm", "m");
 
   private MeasureUnits() {}
@@ -59,6 +70,12 @@ final class MeasureUnits {
   /** All the names of the unit that a word names, if it names one. */
   static List<String> namesOf(String word) {
     return NAMES.getOrDefault(Plurals.fold(word), List.of());
+  }
+
+  /** The same, for the other spellings of a query. */
+  static List<String> namesOf(String word, Analysis analysis) {
+    List<String> later = analysis.hasSixthRules() ? LATER_NAMES.get(Plurals.fold(word)) : null;
+    return later == null ? namesOf(word) : later;
   }
 
   private static Map<String, List<String>> byName(String table) {

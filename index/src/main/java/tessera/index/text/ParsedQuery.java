@@ -43,7 +43,7 @@ public record ParsedQuery(
         List.of(new TypedWord(part, 0, true, false)),
         List.of(),
         List.of(),
-        Stems.ofWord(part.typed(), analysis.languages()).stream()
+        Stems.ofWord(part.typed(), analysis).stream()
             .map(stem -> new Alternative(0, 1, List.of(stem)))
             .toList(),
         List.of(),

@@ -23,6 +23,8 @@ final class QuerySpellings {
   /** The "in" of "2 in 1" is no unit. That of "55 in 1 250 g" is. */
   private static final Pattern IN_ONE = Pattern.compile("in[ -]1(?!\\w|[./]\\d| \\d{3})");
 
+  private static final Pattern PREFIXED_OHMS = Pattern.compile("(\\d[\\d.]*+[km])(ohms?)?");
+
   private final QueryText query;
   private final List<TextPiece> pieces;
   private final List<Alternative> compounds = new ArrayList<>(0);
@@ -43,6 +45,11 @@ final class QuerySpellings {
         .filter(other -> other.pieces().size() == pieces.size())
         .ifPresent(this::addSpeltOut);
     Quantities.read(query.folded, pieces, () -> true, this::addQuantity);
+    if (query.analysis.hasSixthRules()) {
+      addGroupedCodes(unfinished);
+      addJoinedWords(unfinished);
+      addOhms();
+    }
     for (int i = 0; i < pieces.size(); i++) {
       if (pieces.get(i).isUnspaced()) {
         UnspacedRun run =
@@ -86,6 +93,55 @@ final class QuerySpellings {
     }
   }
 
+  private void addGroupedCodes(boolean unfinished) {
+    for (GroupedCodes.Code code : GroupedCodes.ofQuery(pieces, false)) {
+      add(code.from(), code.to(), List.of(Plurals.fold(code.word())));
+    }
+    for (GroupedCodes.Code code :
+        unfinished ? GroupedCodes.ofQuery(pieces, true) : List.<GroupedCodes.Code>of()) {
+      add(code.from(), code.to(), List.of(code.word()), completions);
+    }
+  }
+
+  private void addJoinedWords(boolean unfinished) {
+    if (Folding.isAscii(query.folded)) {
+      return;
+    }
+    Map<String, List<String>> halves = new HashMap<>();
+    for (String word : JoinedWords.withHalfSpaces(query.written)) {
+      String apart = JoinedWords.apart(TextPassage.of(word)).text;
+      halves.put(query.analysis.fold(word), query.formsOf(query.analysis.fold(apart)));
+    }
+    for (int i = 0; i < pieces.size(); i++) {
+      String word = pieces.get(i).text();
+      add(i, i + 1, halves.getOrDefault(word, List.of()));
+      for (String bare : JoinedWords.withoutArticle(word)) {
+        add(
+            i,
+            i + 1,
+            List.of(bare),
+            unfinished && i == pieces.size() - 1 ? completions : alternatives);
+      }
+      for (String other : JoinedWords.withOtherParticles(word)) {
+        add(i, i + 1, List.of(other), fallbacks);
+      }
+    }
+  }
+
+  /** A resistor is of "10kohm" or of "10k ohm". */
+  private void addOhms() {
+    for (int i = 0; query.folded.contains("ohm") && i < pieces.size(); i++) {
+      Matcher ohms = PREFIXED_OHMS.matcher(pieces.get(i).text());
+      if (ohms.matches() && ohms.group(2) != null) {
+        add(i, i + 1, List.of(ohms.group(1), "ohm"));
+      } else if (ohms.matches()
+          && i + 1 < pieces.size()
+          && pieces.get(i + 1).text().matches("ohms?")) {
+        add(i, i + 2, List.of(ohms.group(1) + "ohm"));
+      }
+    }
+  }
+
   private void addCompounds() {
     List<QueryWord> words = query.words();
     for (int i = 0; i < words.size(); i++) {
@@ -103,7 +159,7 @@ final class QuerySpellings {
     for (int i = 0; i < pieces.size(); i++) {
       int index = i;
       Consumer<String> stems = stem -> add(index, index + 1, List.of(stem));
-      Stems.of(pieces.get(i), language, stems);
+      Stems.of(pieces.get(i), language, query.analysis, stems);
       Stems.ofOtherNumber(pieces.get(i), language).forEach(stems);
     }
     if (!query.analysis.isRevised()) {
@@ -202,16 +258,20 @@ final class QuerySpellings {
         return;
       }
     }
-    for (String name : MeasureUnits.namesOf(unit)) {
+    for (String name : MeasureUnits.namesOf(unit, query.analysis)) {
       add(quantity.from(), end, List.of(quantity.before() + quantity.plain() + name));
     }
   }
 
   /** Takes a range of pieces. */
   private void add(int from, int to, List<String> words) {
+    add(from, to, words, alternatives);
+  }
+
+  private void add(int from, int to, List<String> words, List<Alternative> into) {
     List<QueryWord> own = query.words().subList(query.firstWordOf(from), query.firstWordOf(to));
     if (!own.isEmpty() && !words.isEmpty() && !QueryWord.haveForms(own, words)) {
-      alternatives.add(new Alternative(query.firstWordOf(from), query.firstWordOf(to), words));
+      into.add(new Alternative(query.firstWordOf(from), query.firstWordOf(to), words));
     }
   }
 }

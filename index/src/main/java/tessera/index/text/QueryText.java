@@ -32,7 +32,7 @@ final class QueryText {
   private QueryText(Analysis analysis, String written, boolean keepsStopWords) {
     this.analysis = analysis;
     this.written = written;
-    folded = analysis.fold(written);
+    folded = analysis.foldQuery(written);
     pieces = analysis.queryPieces(folded);
     firstWords = new int[pieces.size() + 1];
     StopWords stopWords = new StopWords(written, pieces, analysis);

@@ -130,7 +130,7 @@ final class Spellings {
 
   private void takeApart(TextPiece piece) {
     String word = piece.text();
-    int digits = countDigits(word);
+    int digits = Ascii.countDigits(word);
     boolean divisible = digits > 0 && digits < word.length() && DIVISIBLE.matcher(word).matches();
     int start = 0;
     firstParts.set(parts.size());
@@ -210,7 +210,9 @@ final class Spellings {
       boolean digitsMeet = left.endsWithDigit() && right.startsWithDigit();
       linked += digitsMeet ? NUMBER_LINK + right.text() : right.text();
       digitsMet |= digitsMeet;
-      if (!digitsMet || !Ascii.isDigitAt(joined, 0) || countDigits(joined) >= MIN_CODE_DIGITS) {
+      if (!digitsMet
+          || !Ascii.isDigitAt(joined, 0)
+          || Ascii.countDigits(joined) >= MIN_CODE_DIGITS) {
         emit(joined);
         emitWithoutPoints(joined);
       } else if (isRevised) {
@@ -246,7 +248,7 @@ final class Spellings {
         point >= 0
             && (!Ascii.isDigitAt(word, 0) || word.lastIndexOf('.') > point)
             && word.indexOf('x', 1) < 0
-            && countDigits(word) >= MIN_CODE_DIGITS;
+            && Ascii.countDigits(word) >= MIN_CODE_DIGITS;
     return isCode ? word.replace(".", "") : word;
   }
 
@@ -265,13 +267,5 @@ final class Spellings {
 
   private static boolean isNumeric(String word, int at) {
     return Ascii.isDigitAt(word, at) || word.charAt(at) == '.' || word.charAt(at) == '/';
-  }
-
-  private static int countDigits(String word) {
-    int digits = 0;
-    for (int i = 0; i < word.length(); i++) {
-      digits += Ascii.isDigit(word.charAt(i)) ? 1 : 0;
-    }
-    return digits;
   }
 }

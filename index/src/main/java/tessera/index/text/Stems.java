@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -27,34 +28,54 @@ final class Stems {
           change("ost$", "öst"));
 
   private static final Map<Language, List<UnaryOperator<String>>> ACCENTS =
-      Map.of(
-          Language.PORTUGUESE, endings("ões ães éis óis"),
-          Language.FRENCH, endings("ère ères ète ètes"),
-          Language.ITALIAN, endings("ità erà erò irà irò"),
-          Language.CZECH,
+      Map.ofEntries(
+          Map.entry(Language.PORTUGUESE, endings("ões ães éis óis")),
+          Map.entry(Language.FRENCH, endings("ère ères ète ètes")),
+          Map.entry(Language.ITALIAN, endings("ità erà erò irà irò")),
+          Map.entry(
+              Language.CZECH,
               Stream.concat(
                       endings("atům ého ému ími ách ých ové ými ím ům ám ým ův át").stream(),
                       Stream.of(
                           change("st(?=[ei])", "št"),
                           change("ct(?=[ei])", "čt"),
                           change("u(?=.$)", "ů")))
-                  .toList(),
-          Language.RUSSIAN,
-              List.of(change("(?<=[аеиоуыэюя])и$", "й"), change("(?<=[аеиоуыэюя])и", "й")),
-          Language.SWEDISH, NORDIC,
-          Language.DANISH, NORDIC,
-          Language.NORWEGIAN, NORDIC,
-          Language.TURKISH,
+                  .toList()),
+          Map.entry(
+              Language.RUSSIAN,
+              List.of(change("(?<=[аеиоуыэюя])и$", "й"), change("(?<=[аеиоуыэюя])и", "й"))),
+          Map.entry(Language.SWEDISH, NORDIC),
+          Map.entry(Language.DANISH, NORDIC),
+          Map.entry(Language.NORWEGIAN, NORDIC),
+          Map.entry(
+              Language.TURKISH,
               List.of(
                   word -> consonants(word),
                   word -> consonants(word).replace('i', 'ı'),
-                  word -> consonants(word).replace('o', 'ö').replace('u', 'ü')));
+                  word -> consonants(word).replace('o', 'ö').replace('u', 'ü'))),
+          Map.entry(
+              Language.HUNGARIAN,
+              endings("ók ők ák ék úk ük ök ós ős ái éi ói ői ból ből hoz höz")),
+          Map.entry(Language.GALICIAN, endings("óns ón ións ión áns éis")),
+          Map.entry(Language.CATALAN, endings("ó ió à")),
+          Map.entry(Language.BULGARIAN, List.of(change("(?<=[аеоуъюя])и$", "й"))),
+          Map.entry(
+              Language.TAMIL,
+              List.of(
+                  change("([கஙடற])கள$", "$1்கள்"),
+                  change("கள$", "கள்"),
+                  change("(?<=[மனரலள])$", "்"))));
 
   /** An s after these is no plural: "Preis", "Klaus". */
   private static final Pattern ONE_SYLLABLE = Pattern.compile("[^aeiouy]*[ae][iu]");
 
   /** "Traies" would fold to "tray", but its stem is the start of "Training". */
   private static final Pattern NO_WORD = Pattern.compile("[aeiou]ies?$");
+
+  /** Those whose last consonant is not the singular's: "jassen", "laarzen". */
+  private static final Pattern DUTCH_PLURAL = Pattern.compile("(.{2,}?)(([bfglmnprs])\\3|[vz])en");
+
+  private static final Pattern ESTONIAN_PLURAL = Pattern.compile("(?<=...)[aeiu]d$");
 
   private static final WordMemo<List<String>> OF_PIECES = new WordMemo<>(1 << 14);
 
@@ -64,20 +85,23 @@ final class Stems {
   static void index(
       String text,
       Language language,
-      GermanCuts cuts,
+      Analysis analysis,
       WordLimit wordLimit,
       Consumer<String> stems) {
-    ofWholeWords(text, language, stems);
-    if (language == Language.GERMAN) {
-      addParts(text, cuts, wordLimit, wordLimit.extra(stems));
+    ofWholeWords(text, language, analysis, stems);
+    CompoundCuts cuts = CompoundCuts.of(language, analysis);
+    if (cuts != null) {
+      addParts(text, language, analysis, cuts, wordLimit, wordLimit.extra(stems));
     }
   }
 
-  static void ofWholeWords(String text, Language language, Consumer<String> stems) {
+  static void ofWholeWords(
+      String text, Language language, Analysis analysis, Consumer<String> stems) {
     Set<String> spellings = new LinkedHashSet<>();
     for (TextPiece piece : WordSplitter.splitByIcu(Folding.fold(text))) {
-      if (hasStems(piece)) {
+      if (hasStems(piece, language)) {
         addSpellings(piece.text(), language, spellings);
+        addRoots(piece.text(), language, analysis, stems);
       }
     }
     language.stem(String.join(" ", spellings), (_, stem) -> stems.accept(stem));
@@ -85,24 +109,34 @@ final class Stems {
 
   /** The outer parts of all words come first, since they matter most if the allowance ends. */
   private static void addParts(
-      String text, GermanCuts cuts, WordLimit wordLimit, Consumer<String> stems) {
+      String text,
+      Language language,
+      Analysis analysis,
+      CompoundCuts cuts,
+      WordLimit wordLimit,
+      Consumer<String> stems) {
     // Compounds are cut with their umlauts, since "Tastatur" has no "Tür".
     List<String> words =
         WordSplitter.splitByIcu(Folding.keepingAccents(text)).stream()
-            .filter(Stems::hasStems)
+            .filter(piece -> hasStems(piece, language))
             .map(TextPiece::typed)
             .distinct()
             .toList();
-    List<GermanCompounds> compounds = new ArrayList<>();
+    List<CompoundWord> compounds = new ArrayList<>();
     Consumer<List<String>> add =
         parts -> {
           if (!parts.isEmpty()) {
-            Language.GERMAN.stem(
-                Folding.fold(String.join(" ", parts)), (_, stem) -> stems.accept(stem));
+            String spaced = String.join(" ", parts);
+            if (language == Language.GERMAN) {
+              // It needs no more than this, which is quicker.
+              language.stem(Folding.fold(spaced), (_, stem) -> stems.accept(stem));
+            } else {
+              ofWholeWords(spaced, language, analysis, stems);
+            }
           }
         };
     for (int i = 0; i < words.size() && wordLimit.lasts(); i++) {
-      compounds.add(new GermanCompounds(words.get(i), cuts));
+      compounds.add(new CompoundWord(words.get(i), cuts));
       add.accept(compounds.getLast().outerParts());
     }
     for (int i = 0; i < compounds.size() && wordLimit.lasts(); i++) {
@@ -111,12 +145,40 @@ final class Stems {
   }
 
   /** Those of one piece of a query. */
-  static void of(TextPiece piece, Language language, Consumer<String> stems) {
+  static void of(TextPiece piece, Language language, Analysis analysis, Consumer<String> stems) {
     of(piece, language).forEach(stems);
+    if (hasStems(piece, language)) {
+      addRoots(piece.text(), language, analysis, stems);
+    }
+  }
+
+  /**
+   * The further stems of analysis 6, where a stemmer cuts into a bare noun, or leaves its other
+   * forms spelt unlike it.
+   */
+  private static void addRoots(
+      String word, Language language, Analysis analysis, Consumer<String> stems) {
+    String mark = language.stemMark();
+    if (!analysis.hasSixthRules() || mark.length() + word.length() > WordSplitter.MAX_WORD_CHARS) {
+      return;
+    }
+    switch (language) {
+      case TURKISH -> TurkishNouns.rootsOf(word).forEach(root -> stems.accept(mark + root));
+      case HUNGARIAN -> stems.accept(mark + word);
+      case ESTONIAN -> stems.accept(mark + ESTONIAN_PLURAL.matcher(word).replaceFirst(""));
+      case DUTCH -> {
+        Matcher plural = DUTCH_PLURAL.matcher(word);
+        if (plural.matches()) {
+          String last = plural.group(2).substring(0, 1).replace('v', 'f').replace('z', 's');
+          language.stem(plural.group(1) + last, (_, stem) -> stems.accept(stem));
+        }
+      }
+      default -> {}
+    }
   }
 
   private static List<String> of(TextPiece piece, Language language) {
-    return hasStems(piece)
+    return hasStems(piece, language)
         ? OF_PIECES.of(piece.text(), language, word -> stem(word, language))
         : List.of();
   }
@@ -138,8 +200,8 @@ final class Stems {
       return Set.of();
     }
     String singular = Plurals.fold(piece.typed());
-    if (!hasStems(piece)
-        || !GermanCompounds.isLongEnough(singular)
+    if (!hasStems(piece, language)
+        || !CompoundCuts.FIFTH.isLongEnough(singular)
         || ONE_SYLLABLE.matcher(singular).matches()) {
       return Set.of();
     }
@@ -147,26 +209,31 @@ final class Stems {
     List<String> spellings =
         Plurals.spellings(singular).stream().filter(NO_WORD.asPredicate().negate()).toList();
     language.stem(String.join(" ", spellings), (_, stem) -> stems.add(stem));
-    of(piece, language, stems::remove);
+    of(piece, language).forEach(stems::remove);
     return stems;
   }
 
   /** All that a folded word would have if it were typed by itself. */
-  static List<String> ofWord(String typed, List<Language> languages) {
+  static List<String> ofWord(String typed, Analysis analysis) {
+    return ofWord(typed, analysis.languages(), analysis);
+  }
+
+  /** The same in some of the languages. */
+  static List<String> ofWord(String typed, List<Language> languages, Analysis analysis) {
     TextPiece piece = new TextPiece(TextPiece.Kind.WORD, 0, typed, "");
     List<String> stems = new ArrayList<>(languages.size());
     for (Language language : languages) {
-      stems.addAll(of(piece, language));
+      of(piece, language, analysis, stems::add);
       stems.addAll(ofOtherNumber(piece, language));
     }
     return stems.size() < 2 ? stems : List.copyOf(new LinkedHashSet<>(stems));
   }
 
-  /** The languages are written in Latin or Cyrillic letters. */
-  private static boolean hasStems(TextPiece piece) {
+  /** The first languages are all written in Latin or Cyrillic letters. */
+  private static boolean hasStems(TextPiece piece, Language language) {
     String text = piece.text();
     for (int at = 0; at < text.length(); at++) {
-      if (text.charAt(at) >= 0x530) {
+      if (text.charAt(at) >= 0x530 && language.firstAnalysis() < Analysis.SIXTH_VERSION) {
         return false;
       }
     }

@@ -18,8 +18,12 @@ final class StopWords {
       Stream.of(Language.values())
           .collect(toUnmodifiableMap(language -> language, Language::stopWords));
 
+  /** Those of a later language count only where some field has it. */
   static final Set<String> OF_ANY_LANGUAGE =
-      BY_LANGUAGE.values().stream().flatMap(Set::stream).collect(toUnmodifiableSet());
+      Stream.of(Language.values())
+          .filter(language -> language.firstAnalysis() < Analysis.SIXTH_VERSION)
+          .flatMap(language -> language.stopWords().stream())
+          .collect(toUnmodifiableSet());
 
   private final List<TextPiece> pieces;
   private final Analysis analysis;
@@ -57,7 +61,11 @@ final class StopWords {
    * Whether it is a stop word in some language. In another it may mean something, as "van" does.
    */
   boolean mayBeOne(int index) {
-    return OF_ANY_LANGUAGE.contains(accented.get(index)) && standsFree(index);
+    boolean isListed = OF_ANY_LANGUAGE.contains(accented.get(index));
+    for (Language language : analysis.languages()) {
+      isListed |= isOf(language, index);
+    }
+    return isListed && standsFree(index);
   }
 
   private boolean isListed(int index) {

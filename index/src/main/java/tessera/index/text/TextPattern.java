@@ -142,14 +142,14 @@ public record TextPattern(
     return words.equals(ANY_TEXT);
   }
 
-  /** A phrase by any guess, which may also put it within German compounds. */
+  /** A phrase by any guess, which may also put it within compounds. */
   public static TextPattern ofGuessedPhrase(String text, Analysis analysis) {
     TextPattern phrase = ofPhrase(text, Presence.GUESSED, analysis.version());
     String shown = new Value(text, null).shownBy(analysis);
     List<String> wanted = lettersOf(shown).toList();
     Predicate<Value> hasAsPart =
         value ->
-            value.language() == Language.GERMAN
+            analysis.cutsCompoundsOf(value.language())
                 && lettersOf(value.shownBy(analysis))
                     .anyMatch(letters -> wanted.stream().anyMatch(letters::contains));
     ParsedQuery query = analysis.parse(shown, false);
@@ -241,9 +241,9 @@ public record TextPattern(
       StretchTracer.Finds finds =
           (word, from, to) -> {
             possible.add(word);
-            // The allowance never ends for a word as it is written, or for a stem but a German one.
+            // The allowance never ends for a word as it is written, or for a stem but a compound's.
             if (Language.isStem(word)
-                ? value.language != Language.GERMAN
+                ? !analysis.cutsCompoundsOf(value.language)
                 : Plurals.fold(shown.substring(from, to).toLowerCase(Locale.ROOT)).equals(word)) {
               sure.add(word);
             }

@@ -135,7 +135,7 @@ public final class WordGuesses {
     if (analysis.languages().isEmpty()) {
       return sieve;
     }
-    return analysis.languages().contains(Language.GERMAN)
+    return analysis.languages().stream().anyMatch(analysis::cutsCompoundsOf)
         ? Sieve.NONE
         : new Sieve() {
           @Override
@@ -349,17 +349,22 @@ public final class WordGuesses {
     return forms;
   }
 
-  /** A first part is not inflected, but a German compound has its parts only as stems. */
+  /** A first part is not inflected, but a compound has its parts only as stems. */
   static List<String> stemsOfFirst(String typed, Analysis analysis) {
-    return analysis.languages().contains(Language.GERMAN) && GermanCompounds.mayBePart(typed)
-        ? Stems.ofWord(typed, List.of(Language.GERMAN))
-        : List.of();
+    List<Language> cut = new ArrayList<>(0);
+    for (Language language : analysis.languages()) {
+      CompoundCuts cuts = CompoundCuts.of(language, analysis);
+      if (cuts != null && cuts.mayBePart(typed)) {
+        cut.add(language);
+      }
+    }
+    return cut.isEmpty() ? List.of() : Stems.ofWord(typed, cut, analysis);
   }
 
   private static List<String> formsOfLast(Alternative guess, Analysis analysis) {
     String typed = guess.words().getLast();
     List<String> forms = new ArrayList<>(List.of(Plurals.fold(typed)));
-    forms.addAll(Stems.ofWord(typed, analysis.languages()));
+    forms.addAll(Stems.ofWord(typed, analysis));
     return forms;
   }
 

@@ -17,7 +17,7 @@ public record WordSplit(QueryWord first, QueryWord second, boolean needsHeadline
   }
 
   public List<String> secondStems(Analysis analysis) {
-    return Stems.ofWord(second.typed(), analysis.languages());
+    return Stems.ofWord(second.typed(), analysis);
   }
 
   /** Whether the second part, if it is unfinished, may be completed outside the headline too. */

@@ -7,6 +7,7 @@ import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.Collections;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +113,9 @@ class RequestsTest {
     assertThat(search(pasted + "}").isHeavy()).isFalse();
     assertThat(search(pasted + ",\"typos\":true}").isHeavy()).isTrue();
     assertThat(search("{\"limit\":1000}").isHeavy()).isTrue();
+    String sellers = IntStream.range(0, 3_000).mapToObj(i -> "\"s" + i + '"').toList().toString();
+    assertThat(search("{\"exclude\":{\"seller\":" + sellers + "}}").isHeavy()).isFalse();
+    assertThat(search("{\"filter\":{\"seller\":" + sellers + "}}").isHeavy()).isTrue();
   }
 
   private static String withText(int length) {

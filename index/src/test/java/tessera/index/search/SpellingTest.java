@@ -53,6 +53,12 @@ class SpellingTest {
   }
 
   @ParameterizedTest
+  @CsvFileSource(resources = "spellings-6.txt", delimiter = '|', quoteCharacter = '`')
+  void andMoreByThoseOfAnalysis6(ArgumentsAccessor row) {
+    check(6, row);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "Klapp stuhl",

@@ -43,6 +43,7 @@ final class KeyRestriction {
           "count_up_to",
           "ranges",
           "buckets",
+          "separator",
           "ignore_own_filter",
           "points",
           "params",
@@ -114,11 +115,18 @@ final class KeyRestriction {
       case "in" -> checkEach(value, this::requireVisible);
       case "scope", "filter", "exclude" -> checkFilter(value);
       case "fields" -> checkEach(value, this::requireVisible);
-      case "field", "facets", "distinct", "highlight", "boosts", "candidates", "spread" ->
+      case "field", "distinct", "highlight", "boosts", "candidates", "spread" ->
           checkEach(value, this::checkFieldOrAttribute);
       case "score" ->
           checkEach(
               value, text -> ScoreFormula.fieldsIn(text).forEach(this::checkFieldOrAttribute));
+      // A facet's q is sought among its own values.
+      case "facets" ->
+          value.forEach(
+              facet ->
+                  checkEach(
+                      facet.isObject() ? facet.deepCopy().asObject().without("q") : facet,
+                      this::checkFieldOrAttribute));
       case "similar" -> checkEach(value.path("field"), this::requireVisible);
       case "sort" -> checkEach(value, this::checkSortKey);
       default -> throw INVALID_REQUEST.because("is no member that a key with fields may send");

@@ -36,6 +36,9 @@ class KeyRestrictionTest {
         "{'facets':[{'field':'stock','ranges':[{}]}]}",
         "{'highlight':['description']}",
         "{'q':'kettle'}",
+        "{'q':'kettle','in':['title','brand']}",
+        "{'q':'kettle','in':null}",
+        "{'facets':[{'field':'seller','q':'a'}]}",
         "{'suggest':5}",
         "{'boosts':[{'filter':{'stock':1},'points':1}]}",
         "{'boosts':[{'field':'stock','from':0,'to':9,'points':1}]}",
@@ -64,6 +67,15 @@ class KeyRestrictionTest {
             + "'spread':{'field':'brand','max':1,'per':5,'depth':9},"
             + "'candidates':[{'positions':[1]}],'pinned':[{'id':'a','position':2}]}";
     assertThat(parsed(restricted(search, "brand", "price", "popularity")).composition).isPresent();
+  }
+
+  @Test
+  void onlyTheFieldsThatASearchChoosesMustBeTheKeys() {
+    String search = "{'q':'kettle','suggest':5,'in':['title','brand']}";
+    assertThat(parsed(restricted(search, "title", "brand", "popularity")).query.searched().fields)
+        .hasSize(2);
+    String facets = "{'facets':[{'field':'brand','q':'ac','depth':1,'separator':'>'}]}";
+    assertThat(parsed(restricted(facets, "brand", "popularity")).facets).isPresent();
   }
 
   @Test

@@ -14,10 +14,12 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.index.text.WordStarts;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -248,7 +250,7 @@ record Search(
                                 !asked.path("distinct").asBoolean(false)
                                     || pairs.add(
                                         List.of(value, new Groups(request, schema).groupOf(item)))))
-        .filter(value -> value.asString().startsWith(asked.path("prefix").asString("")))
+        .filter(value -> isListed(value.asString(), asked))
         .collect(groupingBy(value -> value, counting()))
         .entrySet()
         .stream()
@@ -259,6 +261,15 @@ record Search(
         .limit(asked.path("limit").asInt(request.path("facet_limit").asInt(DEFAULT_FACET_LIMIT)))
         .forEach(
             entry -> facet.addObject().set("value", entry.getKey()).put("count", entry.getValue()));
+  }
+
+  private static boolean isListed(String value, JsonNode facet) {
+    String prefix = facet.path("prefix").asString("");
+    String separator = Pattern.quote(facet.path("separator").asString("/"));
+    return value.startsWith(prefix)
+        && value.substring(prefix.length()).split(separator, -1).length
+            <= facet.path("depth").asInt(Integer.MAX_VALUE)
+        && (!facet.has("q") || WordStarts.of(facet.path("q").stringValue()).areIn(value));
   }
 
   /** The same as sorting and then cutting, without sorting a million matches for twenty. */

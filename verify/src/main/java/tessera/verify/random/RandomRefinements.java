@@ -225,6 +225,13 @@ public final class RandomRefinements {
       if (values.oneIn(2)) {
         facet.put("limit", random.nextInt(25));
       }
+      // A hash keeps a seed's other draws as they are.
+      switch (Math.floorMod(Json.hash(search), 8)) {
+        case 0 -> facet.put("q", "K1");
+        case 1 -> facet.put("q", "E");
+        case 2 -> facet.put("depth", 1).put("separator", "1");
+        default -> {}
+      }
     }
   }
 }

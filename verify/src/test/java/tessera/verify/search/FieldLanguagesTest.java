@@ -93,6 +93,27 @@ class FieldLanguagesTest extends ShopFixture {
     }
   }
 
+  /** What hides or deletes a listing goes by no guess. */
+  @ParameterizedTest
+  @CsvSource({
+    "title, Sizes 36 37 38 39, 36373839, false",
+    "title, Filter 13 32 7 788 123, 13327788, false",
+    "title, ألعاب, عاب, false",
+    "nl, Bureaustoel, stoel, false",
+    "title, Price 1 250 000, 1250000, true",
+    "title, Filter 13 32 7 788 123, 13 32 7 788 123, true",
+    "title, غطاء الهاتف, الهاتف, true",
+    "title, Capacitor 100µF, 100µF, true",
+    "title, Speaker 8 Ω, 8 Ω, true"
+  })
+  void aPartOrAJoinFindsAListingButDoesNotHideIt(
+      String field, String text, String words, boolean isCertain) {
+    put("a", "'%s':'%s'".formatted(field, text));
+    String condition = "{'%s':{'words':'%s'}}".formatted(field, words);
+    assertThat(ids("'filter':" + condition)).containsExactly("a");
+    assertThat(ids("'exclude':" + condition)).hasSize(isCertain ? 0 : 1);
+  }
+
   @Test
   void aRuleThatAStemLeadsToAppliesInThatLanguage() {
     catalogue.setSynonyms(

@@ -2,6 +2,7 @@ package tessera.verify.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.index.schema.Schema;
@@ -46,6 +47,40 @@ class SidebarTest extends ShopFixture {
             .path("facets");
     assertThat(facets.findValuesAsString("value"))
         .containsExactly("Men/Polos", "Men/Shirts", "rose", "shirt-a");
+  }
+
+  @Test
+  void aDepthLeavesOutTheLevelsBelow() {
+    put(
+        "d",
+        "'category':['Men','Men/Polos','Men/Polos/Slim'],'specs':{'room':['A > B','A > B > C']}");
+    assertThat(valuesOf("'field':'category','depth':1")).containsExactly("Men");
+    assertThat(valuesOf("'field':'category','prefix':'Men/','depth':1"))
+        .containsExactly("Men/Polos", "Men/Shirts");
+    assertThat(valuesOf("'field':'category','prefix':'Men/P','depth':2"))
+        .containsExactly("Men/Polos", "Men/Polos/Slim");
+    assertThat(valuesOf("'field':'specs.room','depth':2,'separator':' > '"))
+        .containsExactly("A > B");
+    assertRefused(
+        "'facets':[{'field':'category','depth':1,'separator':''}]",
+        "facets: separator: must not be empty");
+  }
+
+  @Test
+  void aSearchAmongValuesGoesByTheStartsOfTheirWords() {
+    put("d", "'tags':['Brand 1','BRAND 12','Brand 21','Le Créuset','L’Oréal','Firebrand','無印良品']");
+    assertThat(valuesOf("'field':'tags','q':'brand 1'")).containsExactly("BRAND 12", "Brand 1");
+    assertThat(valuesOf("'field':'tags','q':'CREU le'")).containsExactly("Le Créuset");
+    assertThat(valuesOf("'field':'tags','q':'lore'")).containsExactly("L’Oréal");
+    assertThat(valuesOf("'field':'tags','q':'良品'")).containsExactly("無印良品");
+    assertThat(valuesOf("'field':'specs.colour','q':'R'")).containsExactly("red", "rose");
+    assertThat(valuesOf("'field':'specs.colour','q':'col'")).isEmpty();
+    assertThat(valuesOf("'field':'specs','q':'COL'")).containsExactly("colour");
+    assertThat(valuesOf("'field':'tags','q':' '")).hasSize(7);
+  }
+
+  private List<String> valuesOf(String facet) {
+    return answer("'facets':[{" + facet + "}]").path("facets").findValuesAsString("value");
   }
 
   /** So many searches earn the segments their rows, which hold attributes and sets of values. */

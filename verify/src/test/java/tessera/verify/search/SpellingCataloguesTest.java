@@ -34,7 +34,8 @@ class SpellingCataloguesTest {
           slip on,loafer,sportscar,sports car,hoodies,la,3/16",3/1,wi-f,men's,mice,toybox,toy box,\
           box,without,out,slipon,Handy,Mobiltelefone,rote Jacken,roter Anorak,Kopfhoerer,Kopfhörer,1 litre,\
           1l,1000 ml,スマホケース,携帯ケース,携帯カバー,手机壳,电话套,电话,红色鞋,红色靴,ノイズキャンセリング,\
-          ノイズ キャンセリング,anc,무선이어폰,Gartenstühle,Garten Stuhl,Kuehl Schrank,Kühlschrank\
+          ノイズ キャンセリング,anc,무선이어폰,Gartenstühle,Garten Stuhl,Kuehl Schrank,Kühlschrank,\
+          0 123 456 789,0123456789,100µF,100uf,الهاتف,هاتف,لهاتف,30х40\
           """
               .split(",", -1));
 

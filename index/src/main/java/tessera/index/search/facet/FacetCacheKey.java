@@ -33,7 +33,7 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
         2L * query.text().length() + OVERHEAD_BYTES * (1L + query.words().size() + facets.size());
     boolean readsNumbers = false;
     for (Facet facet : facets) {
-      sizeBytes += facet.prefix().bytes.length;
+      sizeBytes += facet.sieve().sizeBytes();
       for (Facet.Range range : facet.ranges()) {
         sizeBytes += OVERHEAD_BYTES + range.json().length();
         readsNumbers = true;

@@ -74,7 +74,7 @@ final class ValueCounts {
 
   /** The commonest of the values that a facet has met, whose counters it then clears. */
   FacetResult.Values take(Facet facet, IntsRefBuilder met, ValueLimit limit, ValueTable table) {
-    if (facet.prefix().length > 0) {
+    if (!facet.sieve().passesAll()) {
       dropUnlisted(facet, met, table);
     }
     if (met.length() <= limit.allUpTo()) {

@@ -10,9 +10,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
-import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -23,7 +21,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param ranges what to count in a numeric field; empty for keywords and attributes
  * @param ignoresOwnFilter whether to count as if {@code filter} did not name this field
- * @param prefix only the keywords that start so are listed. That of an attribute is part of it.
+ * @param sieve which keywords may be listed
  * @param limit how many keywords are listed
  * @param buckets up to so many ranges are chosen to suit the values; 0 if none are
  * @param groups if there is one, its distinct values are counted in place of listings
@@ -32,12 +30,22 @@ public record Facet(
     Field field,
     List<Range> ranges,
     boolean ignoresOwnFilter,
-    BytesRef prefix,
+    FacetSieve sieve,
     int limit,
     int buckets,
     @Nullable Field groups) {
   private static final List<String> MEMBERS =
-      List.of("field", "ranges", "ignore_own_filter", "prefix", "limit", "buckets", "distinct");
+      List.of(
+          "field",
+          "ranges",
+          "ignore_own_filter",
+          "prefix",
+          "depth",
+          "separator",
+          "q",
+          "limit",
+          "buckets",
+          "distinct");
   private static final int MAX_FACETS = 1_000;
   private static final int MAX_RANGES = 100;
   private static final int MIN_BUCKETS = 4;
@@ -57,7 +65,7 @@ public record Facet(
   }
 
   public boolean lists(BytesRef keyword) {
-    return StringHelper.startsWith(keyword, prefix);
+    return sieve.passes(keyword);
   }
 
   static int limit(JsonNode value) {
@@ -82,7 +90,7 @@ public record Facet(
   private static Facet parse(JsonNode entry, Defaults defaults, Schema schema) {
     if (entry.isString()) {
       Field field = RequestBody.fieldOrAttribute(RequestBody.string(entry), schema);
-      return new Facet(field, usualRanges(field), false, new BytesRef(), defaults.limit, 0, null);
+      return new Facet(field, usualRanges(field), false, FacetSieve.NONE, defaults.limit, 0, null);
     }
     RequestBody.require(entry.isObject(), "must be a list of field names or objects");
     RequestBody body = new RequestBody(entry, MEMBERS);
@@ -97,6 +105,11 @@ public record Facet(
       throw RequestBody.badField(
           field.name(), "is not a keyword field, so it takes no prefix, limit or distinct");
     }
+    if (!field.type().hasKeywords()
+        && Stream.of("depth", "separator", "q").anyMatch(entry::hasNonNull)) {
+      throw RequestBody.badField(
+          field.name(), "is not a keyword field, so it takes no depth, separator or q");
+    }
     boolean isDistinct = body.read("distinct", RequestBody::flag).orElse(false);
     RequestBody.require(
         !isDistinct || defaults.distinct.isPresent(),
@@ -105,17 +118,10 @@ public record Facet(
         field,
         ranges.orElseGet(() -> buckets > 0 ? List.of() : usualRanges(field)),
         body.read("ignore_own_filter", RequestBody::flag).orElse(false),
-        body.read("prefix", text -> prefix(field, RequestBody.string(text)))
-            .orElseGet(BytesRef::new),
+        FacetSieve.read(body, field),
         body.read("limit", value -> limit(value)).orElse(defaults.limit),
         buckets,
         isDistinct ? defaults.distinct.orElseThrow() : null);
-  }
-
-  private static BytesRef prefix(Field field, String text) {
-    return field.type() == FieldType.ATTRIBUTES
-        ? Attributes.keyword(Attributes.nameIn(field), text)
-        : new BytesRef(text);
   }
 
   private static int buckets(Field field, JsonNode count) {

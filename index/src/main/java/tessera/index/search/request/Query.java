@@ -27,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Which listings match: all that a search and an export have in common. Immutable. */
 public final class Query {
   private static final int MAX_TEXT_CHARS = 10_000;
+  private static final int EXCLUDED_KEYWORDS_PER_VALUE = 20;
 
   private final Schema schema;
   private final SearchedFields searched;
@@ -322,13 +323,23 @@ public final class Query {
     return matchOptions.most() && isFiltered() && !schema.analysis().isExtended();
   }
 
-  /** How many words and values each segment is asked about. */
+  /**
+   * How many words and values each segment is asked about. Excluded keywords count for less, since
+   * a segment with fewer candidates never looks them up.
+   */
   int valueCount() {
+    int excluded = 0;
+    for (Condition condition : exclude()) {
+      excluded +=
+          Math.ceilDiv(
+              condition.valueCount(),
+              condition instanceof Condition.Keywords ? EXCLUDED_KEYWORDS_PER_VALUE : 1);
+    }
     return words.size()
         + parsed.alternatives().size()
         + also.map(further -> further.points().size()).orElse(0)
         + Condition.valueCountOf(filter())
-        + Condition.valueCountOf(exclude());
+        + excluded;
   }
 
   /**

@@ -2,45 +2,32 @@ package tessera.index.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
- * The words that a German compound may be made of: "Leder" and "Jacke" in "Lederjacke".
+ * The words that a compound may be made of: "Leder" and "Jacke" in "Lederjacke".
  *
  * <p>Lucene's decompounders need a dictionary or a hyphenation grammar, and it ships neither. So a
- * word is cut wherever {@linkplain GermanCuts German spelling} lets one word end and another begin.
- * The wrong cuts give parts that are seldom words, and so seldom asked for.
+ * word is cut wherever {@linkplain CompoundCuts the language's spelling} lets one word end and
+ * another begin. The wrong cuts give parts that are seldom words, and so seldom asked for.
  */
-final class GermanCompounds {
-  private static final int MIN_PART_LETTERS = 4;
+final class CompoundWord {
   private static final int MIN_FIRST_LETTERS = 3;
   private static final int MAX_LETTERS = 40;
 
-  /** Any other three letters would be found in too many words. */
-  private static final Set<String> SHORT_WORDS =
-      Set.of(
-          "uhr", "hut", "rad", "tür", "tuer", "bad", "tee", "set", "box", "eis", "gas", "öl",
-          "oel");
-
-  private static final Set<String> FOLDED_SHORT_WORDS =
-      Set.copyOf(SHORT_WORDS.stream().map(Folding::fold).toList());
-
-  /** An s may only link two words, as in "Arbeitsschuh". */
-  private static final Pattern LINK = Pattern.compile("(?<=ung|heit|keit|ion|beit|tag|icht)s$");
-
   /**
-   * @param isDoubtful whether it is before a vowel, and is no likely {@link GermanCuts#start}
+   * @param isDoubtful whether it is before a vowel, and is no likely {@link CompoundCuts#start}
    */
   private record Cut(int at, boolean isDoubtful) {}
 
   private final String word;
+  private final CompoundCuts rules;
   private final List<Cut> cuts;
 
   /** Takes small letters, with their umlauts. */
-  GermanCompounds(String word, GermanCuts rules) {
+  CompoundWord(String word, CompoundCuts rules) {
     this.word = word;
+    this.rules = rules;
     cuts = word.length() > MAX_LETTERS ? List.of() : cutsOf(word, rules);
   }
 
@@ -72,22 +59,23 @@ final class GermanCompounds {
   }
 
   private void addPart(int from, int to, List<String> parts) {
-    String part = LINK.matcher(word.substring(from, to)).replaceFirst("");
-    if (isLongEnough(part)) {
+    String part = rules.link().matcher(word.substring(from, to)).replaceFirst("");
+    if (rules.isLongEnough(part)) {
       parts.add(part);
     }
   }
 
-  private static List<Cut> cutsOf(String word, GermanCuts rules) {
+  private static List<Cut> cutsOf(String word, CompoundCuts rules) {
     List<Cut> cuts = new ArrayList<>();
     Matcher start = rules.start().matcher(word).useTransparentBounds(true);
     Matcher suffix = rules.suffix().matcher(word).useTransparentBounds(true);
     Matcher end = rules.end().matcher(word);
     for (int cut = 2; cut < word.length() - 1; cut++) {
       String last = word.substring(cut);
-      boolean isLikely = start.region(cut, word.length()).lookingAt() || SHORT_WORDS.contains(last);
-      if ((cut >= MIN_FIRST_LETTERS || SHORT_WORDS.contains(word.substring(0, cut)))
-          && isLongEnough(last)
+      boolean isLikely =
+          start.region(cut, word.length()).lookingAt() || rules.shortWords().contains(last);
+      if ((cut >= MIN_FIRST_LETTERS || rules.shortWords().contains(word.substring(0, cut)))
+          && rules.isLongEnough(last)
           && (isLikely || rules.mayStartWithVowel(word, cut))
           && !suffix.region(cut, word.length()).matches()
           && (end.region(0, cut).find() || rules.isInOddCluster(word, cut))) {
@@ -95,14 +83,5 @@ final class GermanCompounds {
       }
     }
     return cuts;
-  }
-
-  /** Takes a word without its umlauts. */
-  static boolean mayBePart(String folded) {
-    return folded.length() >= MIN_PART_LETTERS || FOLDED_SHORT_WORDS.contains(folded);
-  }
-
-  static boolean isLongEnough(String part) {
-    return part.length() >= MIN_PART_LETTERS || SHORT_WORDS.contains(part);
   }
 }

@@ -1,0 +1,132 @@
+package tessera.index.text;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import tessera.index.text.TextPiece.Kind;
+
+/**
+ * Long codes that are printed in groups, such as "978-1-23456-789-7" and "04E 121 113 F". From
+ * analysis 6 on, both a listing and a query have each as one word too, so that their groups need
+ * not agree. Nothing says where a code starts among other numbers, so every run of groups counts.
+ */
+final class GroupedCodes {
+  /** Fewer are as often two measures side by side. */
+  private static final int MIN_DIGITS = 7;
+
+  private static final int MAX_CHARS = 20;
+  private static final int MAX_GROUPS = 8;
+  private static final int MAX_GROUP_OF_LETTERS = 3;
+
+  /** A longer query is no search for one part. */
+  private static final int MAX_QUERY_PIECES = 32;
+
+  /** A range of pieces as one word. */
+  record Code(int from, int to, String word, int digits) {}
+
+  private GroupedCodes() {}
+
+  static void index(
+      TextPassage folded, List<TextPiece> pieces, WordLimit limit, Consumer<String> words) {
+    forEach(
+        pieces,
+        MIN_DIGITS,
+        limit::lasts,
+        code -> {
+          folded.point(pieces.get(code.from).start(), pieces.get(code.to - 1).end());
+          words.accept(Plurals.fold(code.word));
+        });
+  }
+
+  /** Those that some folded texts are indexed by, and that have a space in them there. */
+  static Set<String> spacedIn(List<String> foldings) {
+    Set<String> words = new HashSet<>();
+    for (String folded : foldings) {
+      List<TextPiece> pieces = Analysis.piecesByNewestRules(folded);
+      forEach(
+          pieces,
+          MIN_DIGITS,
+          () -> true,
+          code -> {
+            if (!pieces.subList(code.from, code.to - 1).stream().allMatch(TextPiece::isLinked)) {
+              words.add(Plurals.fold(code.word));
+            }
+          });
+    }
+    return words;
+  }
+
+  /**
+   * A query's cost the index nothing, so they may be shorter if they start with a letter or are
+   * unfinished.
+   */
+  static List<Code> ofQuery(List<TextPiece> pieces, boolean unfinished) {
+    List<Code> codes = new ArrayList<>(0);
+    forEach(
+        pieces,
+        Spellings.MIN_CODE_DIGITS,
+        () -> pieces.size() <= MAX_QUERY_PIECES,
+        code -> {
+          if (unfinished
+              ? code.to == pieces.size()
+              : code.digits >= MIN_DIGITS || !Ascii.isDigitAt(code.word, 0)) {
+            codes.add(code);
+          }
+        });
+    return codes;
+  }
+
+  private static void forEach(
+      List<TextPiece> pieces, int leastDigits, BooleanSupplier goesOn, Consumer<Code> codes) {
+    if (pieces.size() < 2
+        || pieces.stream().mapToInt(piece -> Ascii.countDigits(piece.text())).sum() < leastDigits) {
+      return;
+    }
+    for (int from = 0; from < pieces.size() - 1 && goesOn.getAsBoolean(); from++) {
+      String word = groupOf(pieces.get(from));
+      int end = word.isEmpty() ? from : Math.min(pieces.size(), from + MAX_GROUPS);
+      for (int next = from + 1;
+          next < end && goOn(pieces.get(next - 1), pieces.get(next));
+          next++) {
+        String group = groupOf(pieces.get(next));
+        word += group;
+        if (group.isEmpty() || word.length() > MAX_CHARS) {
+          break;
+        }
+        int digits = Ascii.countDigits(word);
+        if (digits >= leastDigits) {
+          codes.accept(new Code(from, next + 1, word, digits));
+        }
+      }
+    }
+  }
+
+  /** No rule reaches across a space between two letters: see {@link Stretches}. */
+  private static boolean goOn(TextPiece left, TextPiece right) {
+    return switch (left.gap()) {
+      case "-", ".", "/" -> true;
+      case " " -> left.endsWithDigit() || right.startsWithDigit();
+      default -> false;
+    };
+  }
+
+  /** Its letters and digits, or nothing if it is no group of a code. */
+  private static String groupOf(TextPiece piece) {
+    String text = piece.text();
+    boolean isGroup =
+        piece.kind() == Kind.WORD
+            && text.chars()
+                .allMatch(c -> Ascii.isLetter(c) || Ascii.isDigit(c) || c == '.' || c == '/')
+            && (Ascii.hasDigit(text)
+                || (text.length() <= MAX_GROUP_OF_LETTERS && !isOfMeasure(text)));
+    return isGroup ? text.replace(".", "").replace("/", "") : "";
+  }
+
+  /** Many codes end in a letter that is a unit too. */
+  private static boolean isOfMeasure(String letters) {
+    return letters.length() > 1 && MeasureUnits.isUnit(letters);
+  }
+}
