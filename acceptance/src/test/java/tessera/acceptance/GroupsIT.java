@@ -8,13 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.cluster.Await;
+import tessera.client.Listing;
 import tessera.client.NodeClient;
+import tessera.client.Tessera;
 import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -97,6 +101,52 @@ class GroupsIT {
           });
       assertThat(old.status().json().path("epoch").asInt()).isZero();
       assertThat(isReady(old)).isFalse();
+    }
+  }
+
+  @Test
+  void clustersThatShareACoordinatorKeepApart() throws Exception {
+    List<String> ports = FreePorts.inARow(11).stream().map(port -> "127.0.0.1:" + port).toList();
+    String coordinator = "--coordinators=" + ports.get(8);
+    start(Release.THIS, "c", "coordinator", "--id", 1, "--ensemble", ports.get(8), "--new");
+    assertThat(tessera(1, "init", coordinator, "--cluster-name=a/b")).contains("small letters");
+    List<String> names = List.of("shop", "sellers");
+    IntFunction<List<Object>> node =
+        i ->
+            List.of(
+                "node",
+                "--name=n" + i % 2,
+                coordinator,
+                "--http=" + ports.get(i),
+                "--peer=" + ports.get(4 + i));
+    for (int i = 0; i < 4; i++) {
+      String name = "--cluster-name=" + names.get(i / 2);
+      start(
+          Release.THIS, "n" + i, Stream.concat(node.apply(i).stream(), Stream.of(name)).toArray());
+    }
+    for (int i = 0; i < 2; i++) {
+      tessera(0, "init", coordinator, "--cluster-name=" + names.get(i), "--timeout=2m");
+      try (var first = new NodeClient(ports.get(2 * i))) {
+        Await.until("the cluster to serve", Testbed.PATIENCE, () -> isReady(first));
+      }
+      try (Tessera own = Tessera.connect(ports.get(2 * i))) {
+        own.put(Map.of("id", names.get(i)));
+        assertThat(own.getAll(names)).extracting(Listing::id).containsExactly(names.get(i));
+      }
+    }
+
+    servers.getLast().destroyForcibly().waitFor();
+    Object[] misnamed =
+        Stream.concat(node.apply(3).stream(), Stream.of("--cluster-name=shop")).toArray();
+    start(Release.THIS, "n3", misnamed);
+    Eventually.holds(
+        () ->
+            assertThat(directory.resolve("n3.log"))
+                .content()
+                .contains("The data directory belongs to cluster"));
+    try (Tessera shop = Tessera.connect(ports.getFirst())) {
+      shop.put(Map.of("id", "later"));
+      assertThat(shop.replicas()).doesNotContain(ports.get(3));
     }
   }
 

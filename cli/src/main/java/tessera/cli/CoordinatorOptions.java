@@ -25,6 +25,13 @@ final class CoordinatorOptions {
   List<Address> addresses;
 
   @Option(
+      names = "--cluster-name",
+      paramLabel = "NAME",
+      description =
+          "Which of the clusters that share these coordinators. Default: the one without a name.")
+  @Nullable String name;
+
+  @Option(
       names = "--coordinator-ca",
       paramLabel = "FILE",
       description = "For an existing ZooKeeper ensemble: who signed its certificates, in PEM.")
@@ -37,6 +44,11 @@ final class CoordinatorOptions {
   @Nullable Path identity;
 
   CoordinatorTls tls(@Nullable Path secrets) throws IOException {
+    CoordinatorTls unnamed = identityIn(secrets);
+    return name == null ? unnamed : unnamed.forCluster(name);
+  }
+
+  private CoordinatorTls identityIn(@Nullable Path secrets) throws IOException {
     if (secrets != null && authorities != null) {
       return identity == null
           ? CoordinatorTls.existingWithSecrets(secrets, authorities)

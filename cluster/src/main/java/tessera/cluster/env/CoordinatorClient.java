@@ -461,7 +461,7 @@ public final class CoordinatorClient {
     if (read.isEmpty()) {
       if (complaints.isDue()) {
         LOG.info(
-            "Waiting for the coordinators to answer, or for `tessera init`; their secrets must match");
+            "Waiting for the coordinators to answer, or for `tessera init`; their secrets must match, as must any --cluster-name");
       }
       return;
     }

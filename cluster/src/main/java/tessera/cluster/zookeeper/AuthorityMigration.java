@@ -83,7 +83,9 @@ public final class AuthorityMigration {
             own);
         var asFormer = Certificates.issueToClient(authority, new X500Principal(former));
         List<ACL> acl = Collections.singletonList(new ACL(Perms.ALL, new Id("x509", own)));
-        repeat(CoordinatorTls.asFormer(asFormer, signers), session -> passOn(session, acl));
+        repeat(
+            CoordinatorTls.asFormer(asFormer, signers).forClusterOf(tls),
+            session -> passOn(session, acl));
       }
       repeat(
           tls, session -> ClusterRecordStore.glance(session, ClusterRecordStore.PATH).isPresent());

@@ -1,5 +1,7 @@
 package tessera.cluster.zookeeper;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,9 +39,34 @@ public final class CoordinatorTls {
 
   private final List<ACL> acl;
 
+  /** Empty for the cluster that has no name. */
+  private final String chroot;
+
   private CoordinatorTls(Map<String, String> settings, List<ACL> acl) {
+    this(settings, acl, "");
+  }
+
+  private CoordinatorTls(Map<String, String> settings, List<ACL> acl, String chroot) {
     this.settings = settings;
     this.acl = acl;
+    this.chroot = chroot;
+  }
+
+  /** The same identity, whose sessions see only the cluster of this name. */
+  public CoordinatorTls forCluster(String name) {
+    if (!name.matches("[a-z0-9][a-z0-9_-]{0,62}")) {
+      throw new IllegalArgumentException(
+          "a cluster's name has 1 to 63 small letters, digits, hyphens and underscores");
+    }
+    return new CoordinatorTls(settings, acl, ClusterRecordStore.ROOT + "-" + name);
+  }
+
+  CoordinatorTls forClusterOf(CoordinatorTls other) {
+    return new CoordinatorTls(settings, acl, other.chroot);
+  }
+
+  String connectString(List<Address> servers) {
+    return servers.stream().map(Address::toString).collect(joining(",", "", chroot));
   }
 
   /** For Tessera's own coordinators, which let in only those who hold the same secrets, if any. */

@@ -149,7 +149,10 @@ final class FreshSessions {
     server.openSessions.acquire();
     try {
       return new Session(
-          server.address.toString(), 2 * patienceMillis, _ -> {}, tls.clientConfig());
+          tls.connectString(List.of(server.address)),
+          2 * patienceMillis,
+          _ -> {},
+          tls.clientConfig());
     } catch (IOException | RuntimeException e) {
       server.openSessions.release();
       throw e;

@@ -1,6 +1,5 @@
 package tessera.cluster.zookeeper;
 
-import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -70,7 +69,7 @@ final class NodeRegistry implements AutoCloseable {
     acl = tls.acl();
     curator =
         CuratorFrameworkFactory.builder()
-            .connectString(coordinators.stream().map(Address::toString).collect(joining(",")))
+            .connectString(tls.connectString(coordinators))
             .zookeeperFactory(
                 (servers, timeoutMillis, watcher, _) ->
                     new Session(servers, timeoutMillis, watcher, tls.clientConfig()))

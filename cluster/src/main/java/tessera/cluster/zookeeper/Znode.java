@@ -33,6 +33,13 @@ record Znode(String name, byte[] data, Stat stat) {
       session.create(path, data, acl, CreateMode.PERSISTENT);
     } catch (KeeperException.NodeExistsException e) {
       // Another call came first.
+    } catch (KeeperException.NoNodeException noParent) {
+      if (path.lastIndexOf('/') > 0 || path.equals("/")) {
+        throw noParent;
+      }
+      // The session has a chroot, which is yet to be made.
+      createIfAbsent(session, "/", new byte[0], acl);
+      createIfAbsent(session, path, data, acl);
     }
   }
 
