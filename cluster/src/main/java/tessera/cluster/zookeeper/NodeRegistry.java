@@ -1,6 +1,5 @@
 package tessera.cluster.zookeeper;
 
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
