@@ -59,7 +59,7 @@ final class DecisionGather implements Gather<byte[]> {
       SearchContext context,
       MessageWriter reply) {
     Query query = ExportRequest.parse(Json.read(ask.array()), view.schema()).query;
-    PartitionCensus census = new PartitionCensus(ask);
+    PartitionCensus census = new PartitionCensus(ask, new RecentDecisions(view, query));
     ask.end();
     MatchTiers.of(view, query, null, census, batch, context).decide();
     census.writeReply(reply);

@@ -31,6 +31,10 @@ final class PartitionCensus implements Census {
       boolean assumed,
       List<BytesRef> names,
       int listings) {
+    Tally assuming(boolean answer) {
+      return new Tally(question, count, isAll, answer, names, listings);
+    }
+
     void write(MessageWriter out) {
       Decisions.write(question, out)
           .count(count)
@@ -54,14 +58,17 @@ final class PartitionCensus implements Census {
 
   private final Share share;
   private final boolean countsFully;
-  private final Decisions known;
+  private final Decisions settled;
+  private final Decisions assumed = new Decisions();
+  private final RecentDecisions recent;
   private final List<Tally> tallies = new ArrayList<>();
 
   /** Reads what {@link CensusMerge#writeAsk} wrote. */
-  PartitionCensus(MessageReader ask) {
+  PartitionCensus(MessageReader ask, RecentDecisions recent) {
+    this.recent = recent;
     share = new Share(1 + ask.smallCount(Integer.MAX_VALUE - 1));
     countsFully = ask.flag();
-    known = Decisions.read(ask);
+    settled = Decisions.read(ask);
   }
 
   @Override
@@ -71,7 +78,13 @@ final class PartitionCensus implements Census {
 
   @Override
   public boolean hasAtLeast(Question question, Counter own, DoubleSupplier byChance) {
-    Boolean answer = known.get(question);
+    boolean isOfGroups = own instanceof GroupCensus.Groups;
+    Boolean answer = settled.get(question);
+    if (answer != null) {
+      recent.put(question, isOfGroups, answer);
+      return answer;
+    }
+    answer = assumed.get(question);
     if (answer != null) {
       return answer;
     }
@@ -79,8 +92,10 @@ final class PartitionCensus implements Census {
         own instanceof GroupCensus.Groups groups
             ? tally(question, groups.tally(question.atLeast()))
             : tally(question, own, byChance);
+    answer = tally.isAll() ? recent.get(question, isOfGroups) : null;
+    tally = answer == null ? tally : tally.assuming(answer);
     tallies.add(tally);
-    known.put(question, tally.assumed());
+    assumed.put(question, tally.assumed());
     return tally.assumed();
   }
 

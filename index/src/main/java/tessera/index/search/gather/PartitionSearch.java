@@ -63,7 +63,7 @@ final class PartitionSearch {
     int wordCount = request.query.parsed().words().size();
     CursorSynonyms synonyms =
         in.optional(() -> CursorSynonyms.decode(ByteBuffer.wrap(in.array()), wordCount));
-    census = new PartitionCensus(in);
+    census = new PartitionCensus(in, new RecentDecisions(view, request.query));
     ask = SearchAsk.read(in, request, groups.size());
     piece = in.optional(() -> CountPiece.read(in, groups));
     in.end();
