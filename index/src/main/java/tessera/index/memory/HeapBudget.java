@@ -107,7 +107,7 @@ public record HeapBudget(long heapBytes) {
 
   /** The matches of recent queries. They lie off the heap, with a quarter as much for words. */
   public long matchCacheBytes() {
-    return Math.min(512 << 20, 2 * cacheBytes());
+    return Math.min(4L << 30, 2 * cacheBytes());
   }
 
   /** The distinct values in a facets' table. A node shares one, and a search may need its own. */

@@ -57,13 +57,13 @@ final class Intersection implements Clause {
     }
     MatchKey asked = spelling.build();
     int[] entry = asked == null ? null : cache.get(asked, segment.serial());
-    key = entry == null ? null : asked;
+    key = entry != null || (asked != null && cache.isNoted(asked, segment.serial())) ? asked : null;
     if (entry != null) {
       known = entry;
       knownCount = entry.length - 1;
       frontier = entry[knownCount];
-    } else if (asked != null) {
-      cache.put(asked, segment.serial(), new int[1], 1);
+    } else if (asked != null && key == null) {
+      cache.note(asked, segment.serial());
     }
   }
 

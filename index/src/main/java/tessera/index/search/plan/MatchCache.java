@@ -1,17 +1,10 @@
 package tessera.index.search.plan;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import tessera.index.io.HugePages;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.memory.HeapBudget;
 import tessera.index.segment.IndexView;
@@ -25,71 +18,73 @@ import tessera.index.segment.SegmentCache;
  * lists have in common. That comes before deletes, patches and filters, so an entry is true for
  * every snapshot, and is only ever evicted. Any thread.
  *
- * <pre>
- * entry  u32 length of the key, u32 length of the value, the segment's serial; key; value
- * slot   16 bits of the hash; the low 48 bits of the entry's position
- * </pre>
- *
- * <p>Entries follow one another round a ring off the heap, and one that is used when it is old is
- * written again. A writer moves the head before it overwrites anything, so a reader knows from the
- * head that what it has copied was whole.
+ * <p>A key's entries go into one {@link MatchRing} when it is first asked for, and into another when
+ * it comes again. So queries that come once, however many, push out only each other. See
+ * journal/match-cache-at-size.md.
  */
 public final class MatchCache {
   private static final SegmentCache.Key<AtomicReference<@Nullable MatchCache>> OF_QUERIES =
       new SegmentCache.Key<>();
   private static final SegmentCache.Key<AtomicReference<@Nullable MatchCache>> OF_WORDS =
       new SegmentCache.Key<>();
-  private static final VarHandle SLOT = JAVA_LONG.varHandle();
 
   /** A smaller one is quickly read, and soon merged away. */
   private static final int MIN_SEGMENT_SIZE = 4_096;
 
-  private static final int BYTES_PER_LISTING = 48;
+  private static final int BYTES_PER_LISTING = 72;
   private static final int QUERY_BYTES_PER_WORD_BYTE = 4;
-  private static final int BYTES_PER_SLOT = 128;
   private static final long NO_SEGMENT = -1;
-  private static final int WAYS = 4;
-  private static final int HEADER_INTS = 4;
-  private static final long POSITION_MASK = (1L << 48) - 1;
 
-  /** No entry takes more than this share of the ring. */
-  private static final int MIN_ENTRIES = 16;
+  /** The entries of one key in each segment. They have a number in its place, which no other gets. */
+  public final class Shelf {
+    private final MatchKey key;
+    private final boolean isNew;
+    private final MatchRing ring;
 
-  /**
-   * The entries of one key in each segment. They have a number in its place, which no other gets.
-   *
-   * @param isNew whether it has not been asked for before, as far as the cache remembers
-   */
-  public record Shelf(MatchCache cache, MatchKey key, boolean isNew) {
+    private Shelf(MatchKey key, boolean isNew, MatchRing ring) {
+      this.key = key;
+      this.isNew = isNew;
+      this.ring = ring;
+    }
+
+    public MatchKey key() {
+      return key;
+    }
+
+    /** Whether the cache has nothing of it. */
+    public boolean isNew() {
+      return isNew;
+    }
+
     public int @Nullable [] get(Segment segment) {
-      return isNew ? null : cache.get(key, segment.serial());
+      return get(segment.serial());
     }
 
     public void put(Segment segment, int[] numbers, int length) {
-      cache.put(key, segment.serial(), numbers, length);
+      put(segment.serial(), numbers, length);
+    }
+
+    int @Nullable [] get(long serial) {
+      int[] numbers = isNew ? null : seenAgain.get(key, serial);
+      if (numbers == null && !isNew && (numbers = seenOnce.get(key, serial)) != null) {
+        put(serial, numbers, numbers.length);
+      }
+      return numbers;
+    }
+
+    void put(long serial, int[] numbers, int length) {
+      ring.put(key, serial, numbers, length);
     }
   }
 
-  private final AtomicLong numbers = new AtomicLong();
-  private final MemorySegment ring;
-  private final MemorySegment slots;
-  private final long capacityInts;
-  private final int bucketMask;
-
-  /** Nobody waits for it. */
-  private final ReentrantLock writing = new ReentrantLock();
-
-  /** In ints, and never back to 0. It starts a lap on, so that an empty slot is too old. */
-  private volatile long head;
+  private final AtomicLong lastNumber = new AtomicLong();
+  private final MatchRing seenOnce;
+  private final MatchRing seenAgain;
 
   /** The size is a power of two. */
   MatchCache(long sizeBytes, Arena arena) {
-    ring = HugePages.allocate(sizeBytes, arena);
-    capacityInts = sizeBytes / Integer.BYTES;
-    int buckets = (int) Long.highestOneBit(2 * sizeBytes / BYTES_PER_SLOT / WAYS);
-    slots = HugePages.allocate((long) buckets * WAYS * Long.BYTES, arena);
-    bucketMask = buckets - 1;
-    head = 2 * capacityInts;
+    seenOnce = new MatchRing(sizeBytes / 2, arena);
+    seenAgain = new MatchRing(sizeBytes / 2, arena);
   }
 
   /** Whether anything of a segment is to be kept. */
@@ -120,12 +115,12 @@ public final class MatchCache {
                 / divisor);
     AtomicReference<@Nullable MatchCache> holder = view.cache().get(key, AtomicReference::new);
     MatchCache cache = holder.get();
-    if (cache != null && cache.ring.byteSize() >= sizeBytes) {
+    if (cache != null && cache.sizeBytes() >= sizeBytes) {
       return cache;
     }
     synchronized (holder) {
       cache = holder.get();
-      if (cache == null || cache.ring.byteSize() < sizeBytes) {
+      if (cache == null || cache.sizeBytes() < sizeBytes) {
         cache = new MatchCache(sizeBytes, view.cache().newArena());
         holder.set(cache);
       }
@@ -135,146 +130,58 @@ public final class MatchCache {
 
   /** A key's entries. It brings in the lines of those of some segments, all at once. */
   public Shelf shelf(MatchKey key, List<LiveSegment> largestFirst) {
-    int[] number = get(key, NO_SEGMENT);
-    boolean isNew = number == null;
+    PrefetchBatch.keep(seenAgain.load(key, NO_SEGMENT, 0) + seenOnce.load(key, NO_SEGMENT, 0));
+    MatchRing from = seenAgain;
+    int[] number = from.get(key, NO_SEGMENT);
     if (number == null) {
-      long next = numbers.incrementAndGet();
-      number = new int[] {(int) next, (int) (next >>> Integer.SIZE)};
-      put(key, NO_SEGMENT, number, number.length);
+      from = seenOnce;
+      number = from.get(key, NO_SEGMENT);
     }
-    Shelf shelf = new Shelf(this, MatchKey.ofNumber(number[0], number[1]), isNew);
-    load(shelf.key, isNew ? List.of() : largestFirst);
+    MatchRing to = number != null || seenOnce.hasHad(key, NO_SEGMENT) ? seenAgain : seenOnce;
+    if (number == null) {
+      long next = lastNumber.incrementAndGet();
+      number = new int[] {(int) next, (int) (next >>> Integer.SIZE)};
+      from = null;
+    }
+    if (!to.equals(from)) {
+      to.put(key, NO_SEGMENT, number, number.length);
+    }
+    Shelf shelf = new Shelf(MatchKey.ofNumber(number[0], number[1]), from == null, to);
+    if (from != null) {
+      load(from, shelf.key, largestFirst);
+    }
     return shelf;
   }
 
-  private void load(MatchKey key, List<LiveSegment> segments) {
+  /** Whether {@link #note} has lately heard of a key that needs no shelf. */
+  boolean isNoted(MatchKey key, long serial) {
+    return seenOnce.hasHad(key, serial);
+  }
+
+  void note(MatchKey key, long serial) {
+    seenOnce.put(key, serial, new int[0], 0);
+  }
+
+  /** What was last {@link #put} for such a key, if it is still here. */
+  int @Nullable [] get(MatchKey key, long serial) {
+    return seenAgain.get(key, serial);
+  }
+
+  void put(MatchKey key, long serial, int[] value, int length) {
+    seenAgain.put(key, serial, value, length);
+  }
+
+  private long sizeBytes() {
+    return seenOnce.sizeBytes() + seenAgain.sizeBytes();
+  }
+
+  private static void load(MatchRing ring, MatchKey key, List<LiveSegment> segments) {
     long sum = 0;
     for (int link = 0; link < 2; link++) {
       for (int i = 0; i < segments.size() && serves(segments.get(i).segment()); i++) {
-        long hash = hash(key, segments.get(i).segment().serial());
-        sum += link == 0 ? slot(hash, 0) : loadEntry(hash, key.ints.length);
+        sum += ring.load(key, segments.get(i).segment().serial(), link);
       }
     }
     PrefetchBatch.keep(sum);
-  }
-
-  /** A copy of the numbers that were last put, if they are still here. */
-  int @Nullable [] get(MatchKey key, long serial) {
-    long position = find(hash(key, serial));
-    if (position < 0) {
-      return null;
-    }
-    long offset = offsetOf(position);
-    int keyLength = ring.get(JAVA_INT, offset);
-    int length = ring.get(JAVA_INT, offset + Integer.BYTES);
-    boolean isOfSegment = ring.get(JAVA_LONG, offset + Long.BYTES) == serial;
-    if (!isWhole(position) || !isOfSegment || keyLength != key.ints.length) {
-      return null;
-    }
-    offset += HEADER_INTS * Integer.BYTES;
-    int differs = 0;
-    for (int i = 0; i < keyLength; i++) {
-      differs |= ring.get(JAVA_INT, offset + (long) i * Integer.BYTES) ^ key.ints[i];
-    }
-    int[] value = new int[length];
-    offset += (long) keyLength * Integer.BYTES;
-    MemorySegment.copy(ring, JAVA_INT, offset, value, 0, length);
-    if (differs != 0 || !isWhole(position)) {
-      return null;
-    }
-    if (head - position > capacityInts / 4 * 3) {
-      put(key, serial, value, length);
-    }
-    return value;
-  }
-
-  /** Keeps a copy of the first so many numbers, unless another thread is writing. */
-  void put(MatchKey key, long serial, int[] value, int length) {
-    // An even number, so that each header is aligned.
-    long size = (HEADER_INTS + key.ints.length + length + 1L) & -2;
-    if (size > capacityInts / MIN_ENTRIES || !writing.tryLock()) {
-      return;
-    }
-    try {
-      long left = -head & (capacityInts - 1);
-      long position = size <= left ? head : head + left;
-      head = position + size;
-      VarHandle.storeStoreFence();
-      long offset = offsetOf(position);
-      ring.set(JAVA_INT, offset, key.ints.length);
-      ring.set(JAVA_INT, offset + Integer.BYTES, length);
-      ring.set(JAVA_LONG, offset + Long.BYTES, serial);
-      offset += HEADER_INTS * Integer.BYTES;
-      MemorySegment.copy(key.ints, 0, ring, JAVA_INT, offset, key.ints.length);
-      offset += (long) key.ints.length * Integer.BYTES;
-      MemorySegment.copy(value, 0, ring, JAVA_INT, offset, length);
-      long hash = hash(key, serial);
-      SLOT.setRelease(
-          slots,
-          slotOffset(hash, wayFor(hash)),
-          (hash & ~POSITION_MASK) | (position & POSITION_MASK));
-    } finally {
-      writing.unlock();
-    }
-  }
-
-  /** The position of the entry that may be a hash's, or -1. */
-  private long find(long hash) {
-    for (int way = 0; way < WAYS; way++) {
-      long slot = slot(hash, way);
-      if (((slot ^ hash) & ~POSITION_MASK) == 0) {
-        long newest = head;
-        long age = (newest - slot) & POSITION_MASK;
-        return age <= capacityInts ? newest - age : -1;
-      }
-    }
-    return -1;
-  }
-
-  /** The one that has this hash, or else the oldest. */
-  private int wayFor(long hash) {
-    int oldest = 0;
-    long greatestAge = 0;
-    for (int way = 0; way < WAYS; way++) {
-      long slot = slot(hash, way);
-      long age = (head - slot) & POSITION_MASK;
-      if (((slot ^ hash) & ~POSITION_MASK) == 0) {
-        return way;
-      }
-      oldest = age > greatestAge ? way : oldest;
-      greatestAge = Math.max(age, greatestAge);
-    }
-    return oldest;
-  }
-
-  private int loadEntry(long hash, int keyLength) {
-    long position = find(hash);
-    return position < 0
-        ? 0
-        : ring.get(JAVA_INT, offsetOf(position))
-            + ring.get(JAVA_INT, offsetOf(position + HEADER_INTS + keyLength));
-  }
-
-  /** Whether nothing that has been read so far of an entry had been overwritten. */
-  private boolean isWhole(long position) {
-    VarHandle.acquireFence();
-    return head - position <= capacityInts;
-  }
-
-  private long slot(long hash, int way) {
-    return (long) SLOT.getAcquire(slots, slotOffset(hash, way));
-  }
-
-  private long slotOffset(long hash, int way) {
-    return ((long) ((int) hash & bucketMask) * WAYS + way) * Long.BYTES;
-  }
-
-  private long offsetOf(long position) {
-    return (position & (capacityInts - 1)) * Integer.BYTES;
-  }
-
-  private static long hash(MatchKey key, long serial) {
-    long hash = (key.hash + serial) * 0x9E37_79B9_7F4A_7C15L;
-    return hash ^ (hash >>> 29);
   }
 }

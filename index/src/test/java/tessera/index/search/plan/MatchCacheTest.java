@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MatchCacheTest {
-  private static final int SIZE_BYTES = 1 << 17;
+  private static final int SIZE_BYTES = 1 << 18;
 
   private final MatchCache cache = new MatchCache(SIZE_BYTES, Arena.ofAuto());
 
@@ -40,15 +40,36 @@ class MatchCacheTest {
   @Test
   void aKeyThatWasDroppedGetsANewNumber() {
     MatchCache.Shelf first = cache.shelf(key(0), List.of());
-    assertThat(cache.shelf(key(0), List.of()))
-        .isEqualTo(new MatchCache.Shelf(cache, first.key(), false));
+    MatchCache.Shelf again = cache.shelf(key(0), List.of());
+    assertThat(again.isNew()).isFalse();
+    assertThat(again.key()).isEqualTo(first.key());
     for (int i = 1; i <= 1_000; i++) {
-      cache.put(key(i), 1, valueOf(i), valueOf(i).length);
+      search(i);
+      search(i);
     }
     MatchCache.Shelf second = cache.shelf(key(0), List.of());
 
     assertThat(first.isNew() && second.isNew()).isTrue();
     assertThat(second.key()).isNotEqualTo(first.key());
+  }
+
+  @Test
+  void aFloodOfKeysThatComeOnceLeavesThoseThatCameAgain() {
+    assertThat(search(0)).isFalse();
+    assertThat(search(0)).isTrue();
+    IntStream.rangeClosed(1, 1_000).forEach(this::search);
+
+    assertThat(search(0)).isTrue();
+    assertThat(search(1)).isFalse();
+  }
+
+  @Test
+  void aKeyThatComesAgainTooLateIsKeptAllTheSame() {
+    IntStream.rangeClosed(0, 50).forEach(this::search);
+    assertThat(search(0)).isFalse();
+    IntStream.rangeClosed(51, 1_000).forEach(this::search);
+
+    assertThat(search(0)).isTrue();
   }
 
   @Test
@@ -64,6 +85,18 @@ class MatchCacheTest {
 
     assertThat(first).isNotEqualTo(MatchKey.of(MatchKey.Kind.FORM).add("a").add("bc").build());
     assertThat(MatchKey.of(MatchKey.Kind.FORM).add("x".repeat(MatchKey.MAX_INTS)).build()).isNull();
+  }
+
+  /** Says whether it found its entry. */
+  private boolean search(int number) {
+    MatchCache.Shelf shelf = cache.shelf(key(number), List.of());
+    int[] value = shelf.get(1);
+    if (value == null) {
+      shelf.put(1, valueOf(number), valueOf(number).length);
+    } else {
+      assertThat(value).isEqualTo(valueOf(number));
+    }
+    return value != null;
   }
 
   private long readAndWrite(int seed) {
