@@ -25,8 +25,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -147,6 +150,34 @@ class ShippedProxiesIT {
       for (int i = 0; i < 6; i++) {
         assertThat(http.send(early, BodyHandlers.discarding()).statusCode()).isNotEqualTo(502);
       }
+    }
+  }
+
+  /** A node's answers name its clock. */
+  @Test
+  void haproxySendsEachTextToOneNode() throws Exception {
+    var _ = standby();
+    try (Proxy proxy = shipped(Kind.HAPROXY)) {
+      Map<Integer, Set<String>> nodesByText = new HashMap<>();
+      for (int i = 0; i < 120; i++) {
+        int text = i / 4;
+        HttpRequest search =
+            i % 2 == 0
+                ? request(proxy, "GET", "/v1/search?q=w" + text, "")
+                : request(proxy, "POST", "/v1/search", "{\"limit\":1,\"q\":\"W" + text + "\"}");
+        String clock =
+            http.send(search, BodyHandlers.discarding())
+                .headers()
+                .firstValue("Tessera-Clock")
+                .orElseThrow();
+        nodesByText.computeIfAbsent(text, _ -> new HashSet<>()).add(clock.replaceAll("=.*", ""));
+      }
+      // A health check may take a node out meanwhile, and a search still counts just after its end.
+      assertThat(nodesByText.values())
+          .filteredOn(nodes -> nodes.size() == 1)
+          .hasSizeGreaterThan(15);
+      assertThat(nodesByText.values().stream().flatMap(Set::stream).distinct())
+          .hasSizeGreaterThan(1);
     }
   }
 

@@ -124,7 +124,7 @@ class GatheredExportTest extends ServerFixture {
 
     @Override
     public CompletableFuture<byte[][]> ask(
-        Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+        Ask.Kind kind, Token snapshot, boolean isNamedByClient, int textHash, byte[][] bodies) {
       if (bodies[1 - refusing] != null) {
         asksOfSound.add(ByteBuffer.wrap(bodies[1 - refusing]));
       }

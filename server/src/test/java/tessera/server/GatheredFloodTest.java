@@ -72,7 +72,7 @@ class GatheredFloodTest extends ServerFixture {
 
     @Override
     public CompletableFuture<byte[][]> ask(
-        Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+        Ask.Kind kind, Token snapshot, boolean isNamedByClient, int textHash, byte[][] bodies) {
       CompletableFuture<Void> begun = completedFuture(null);
       if (!new String(bodies[0], ISO_8859_1).contains("kettle")) {
         if (kind == Ask.Kind.BRIEF_COUNT) {
@@ -82,7 +82,7 @@ class GatheredFloodTest extends ServerFixture {
         floodOut.incrementAndGet();
         begun = floodMayEnd;
       }
-      return begun.thenCompose(_ -> super.ask(kind, snapshot, isNamedByClient, bodies));
+      return begun.thenCompose(_ -> super.ask(kind, snapshot, isNamedByClient, textHash, bodies));
     }
   }
 }

@@ -119,10 +119,14 @@ class GatheredLimitsTest extends ServerFixture {
         new MirroredPartitions(service) {
           @Override
           public CompletableFuture<byte[][]> ask(
-              Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+              Ask.Kind kind,
+              Token snapshot,
+              boolean isNamedByClient,
+              int textHash,
+              byte[][] bodies) {
             asked.add(new Ask(kind, 0, snapshot, bodies[bodies[0] == null ? 1 : 0]));
             pooledAtEachAsk.add(HeapPool.OF_THIS_JVM.takenBytes());
-            return super.ask(kind, snapshot, isNamedByClient, bodies);
+            return super.ask(kind, snapshot, isNamedByClient, textHash, bodies);
           }
         };
     service.partitions = partitions;

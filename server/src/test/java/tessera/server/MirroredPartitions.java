@@ -24,7 +24,7 @@ class MirroredPartitions implements Partitions {
 
   @Override
   public CompletableFuture<byte[][]> ask(
-      Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+      Ask.Kind kind, Token snapshot, boolean isNamedByClient, int textHash, byte[][] bodies) {
     CompletableFuture<byte[][]> all = completedFuture(new byte[count()][]);
     for (int i = 0; i < count(); i++) {
       int partition = i;

@@ -153,7 +153,7 @@ class WarmingTest extends ServerFixture {
 
     @Override
     public CompletableFuture<byte[][]> ask(
-        Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+        Ask.Kind kind, Token snapshot, boolean isNamedByClient, int textHash, byte[][] bodies) {
       waves.incrementAndGet();
       return CompletableFuture.failedFuture(Refusal.Code.OVERLOADED.because("they are busy"));
     }

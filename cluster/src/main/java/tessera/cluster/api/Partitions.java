@@ -13,6 +13,8 @@ import tessera.store.read.Snapshot;
  * have. That gives the read its token, its configuration and its lease in every partition.
  */
 public interface Partitions {
+  int NO_TEXT = 0;
+
   /** 1 if this node holds the whole catalogue. It is settled once the node has a snapshot. */
   int count();
 
@@ -22,9 +24,17 @@ public interface Partitions {
    *
    * @param snapshot which must stay pinned meanwhile
    * @param isNamedByClient if not, its expiry in a partition is told as {@code lagging}
+   * @param textHash asks that have the same go mostly to the same nodes, unless it is {@link
+   *     #NO_TEXT}
    */
   CompletableFuture<byte[][]> ask(
-      Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies);
+      Ask.Kind kind, Token snapshot, boolean isNamedByClient, int textHash, byte[][] bodies);
+
+  /** The same, of this node's own row. */
+  default CompletableFuture<byte[][]> ask(
+      Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+    return ask(kind, snapshot, isNamedByClient, NO_TEXT, bodies);
+  }
 
   /** Says who answers the searches and exports that this node's partition is asked for. */
   void answerWith(Ask.Answerer answerer);

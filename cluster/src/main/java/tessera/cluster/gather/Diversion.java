@@ -1,5 +1,7 @@
 package tessera.cluster.gather;
 
+import java.util.Comparator;
+
 /**
  * The share of a gatherer's asks that goes to a partition's spare, because its chosen node is
  * busier or slower. Machines differ, and a builder also merges, so without it a row is as slow as
@@ -9,6 +11,8 @@ package tessera.cluster.gather;
  * would swamp it together, so the share moves slowly.
  */
 final class Diversion {
+  static final Comparator<Peer> CHEAPEST_FIRST = Comparator.comparingDouble(Diversion::costOf);
+
   /** With fewer asks for each core, next to none waits. */
   private static final double BUSY = 0.5;
 

@@ -100,14 +100,14 @@ public final class Gatherer implements Partitions {
 
   @Override
   public CompletableFuture<byte[][]> ask(
-      Ask.Kind kind, Token snapshot, boolean isNamedByClient, byte[][] bodies) {
+      Ask.Kind kind, Token snapshot, boolean isNamedByClient, int textHash, byte[][] bodies) {
     List<Ask> asks = new ArrayList<>(bodies.length);
     for (int partition = 0; partition < bodies.length; partition++) {
       if (bodies[partition] != null) {
         asks.add(new Ask(kind, partition, snapshot, bodies[partition], self.wire()));
       }
     }
-    var wave = new Wave(waves, bodies.length, asks, isNamedByClient);
+    var wave = new Wave(waves, bodies.length, asks, isNamedByClient, textHash);
     if (kind.isBatched() && asks.size() > 1) {
       batcher.startSoon(wave, asks.size() - 1, row.load().asksPerSecond());
     } else {

@@ -34,9 +34,9 @@ final class Peer {
   private final boolean isSelf;
   private final Deque<Watch> watches = new ArrayDeque<>();
   private final Latency latency = new Latency();
-  private Progress progress = Progress.UNKNOWN;
   private long watchedAt = -PACE.toNanos();
   private long heardAt;
+  private volatile Progress progress = Progress.UNKNOWN;
   private volatile Load load = Load.NONE;
   private volatile boolean isUp;
   private volatile boolean isFar;
@@ -65,6 +65,11 @@ final class Peer {
     return isSelf
         ? new Progress(self.store().snapshots().readableSeq(), true, load, self.wire())
         : progress;
+  }
+
+  /** Any thread. This node has the snapshot of every read that it gathers. */
+  boolean isKnownToHave(long seq) {
+    return isSelf || progress.seq() >= seq;
   }
 
   /** As it last said. Such a node tells its seq, and refuses every other ask. */

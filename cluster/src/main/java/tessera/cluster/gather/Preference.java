@@ -50,7 +50,10 @@ final class Preference {
   }
 
   private static long shuffled(Member gatherer, Member node) {
-    return new SplittableRandom((long) gatherer.name().hashCode() << 32 ^ node.name().hashCode())
-        .nextLong();
+    return shuffled((long) gatherer.name().hashCode() << 32 ^ node.name().hashCode());
+  }
+
+  static long shuffled(long seed) {
+    return new SplittableRandom(seed).nextLong();
   }
 }

@@ -12,8 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
+import tessera.cluster.api.Partitions;
 import tessera.cluster.api.PreviousNodes;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Member;
@@ -32,6 +34,9 @@ final class Row {
   /** The chosen node and its spare. */
   private static final int WATCHED_IF_WELL = 2;
 
+  /** Circles are watched for so long after the last ask that had a text. */
+  private static final Duration ROUTED_FOR = Duration.ofSeconds(10);
+
   private record OwnSeq(long seq, long at) {}
 
   private record Choice(List<Peer> usual, List<Peer> diverted, double divertedShare) {}
@@ -42,6 +47,8 @@ final class Row {
   private final Deque<OwnSeq> ownSeqs = new ArrayDeque<>();
 
   private List<Member> ownGroup = List.of();
+  private long textAt = -ROUTED_FOR.toNanos();
+  private volatile boolean hasNewText;
   private volatile List<Column> columns = List.of();
   private volatile Load load = Load.NONE;
   private volatile PreviousNodes previousNodes = PreviousNodes.NONE;
@@ -58,11 +65,26 @@ final class Row {
   /**
    * Any thread. A partition's nodes, in the order in which to ask them.
    *
+   * @param textHash see {@link Partitions#ask}
    * @param draw from 0 to 1, evenly spread over the waves
    */
-  List<Peer> nodesOf(int partition, double draw) {
-    Choice choice = columns.get(partition).choice;
-    return draw < choice.divertedShare ? choice.diverted : choice.usual;
+  List<Peer> nodesOf(Ask ask, int textHash, double draw) {
+    Column column = columns.get(ask.partition());
+    Choice choice = column.choice;
+    if (draw < choice.divertedShare) {
+      return choice.diverted;
+    }
+    if (textHash == Partitions.NO_TEXT) {
+      return choice.usual;
+    }
+    if (!hasNewText) {
+      hasNewText = true;
+    }
+    Peer own = column.texts.nodeOf(textHash, ask.snapshot().seq(), draw);
+    return own == null
+        ? choice.usual
+        : Stream.concat(Stream.of(own), choice.usual.stream().filter(peer -> !peer.equals(own)))
+            .toList();
   }
 
   /** Any thread. The most that any of the chosen nodes has. */
@@ -125,6 +147,10 @@ final class Row {
     ownSeqs.add(new OwnSeq(self.store().snapshots().readableSeq(), self.now()));
     while (self.passed(MOST_BEHIND, ownSeqs.element().at) && ownSeqs.size() > 1) {
       ownSeqs.remove();
+    }
+    if (hasNewText) {
+      hasNewText = false;
+      textAt = self.now();
     }
     List<Member> before = ownGroup;
     ownGroup = membersOf(self.group());
@@ -224,6 +250,7 @@ final class Row {
   private final class Column {
     private final GroupId group;
     private final Diversion diversion = new Diversion();
+    private final TextRoutes texts = new TextRoutes();
     private List<Member> members = List.of();
     private List<Peer> preferred = List.of();
     private List<Peer> ranked = List.of();
@@ -283,6 +310,7 @@ final class Row {
       usable.sort(Row.this::bestFirst);
       ranked = usable;
       choice = choose();
+      texts.tick(self.passed(ROUTED_FOR, textAt) ? List.of() : ranked, this::isWell);
       watchChosen();
       // Any node may change its release, and any of the previous one may have a read of this one.
       int wanted = mayBeMixed() ? preferred.size() : WATCHED_IF_WELL;
@@ -318,6 +346,7 @@ final class Row {
       if (!ranked.isEmpty()) {
         ranked.getFirst().watch(/* closely= */ true);
         choice.diverted.getFirst().watch(/* closely= */ true);
+        texts.watch();
       }
     }
 

@@ -46,6 +46,7 @@ final class Wave {
   private final Shared shared;
   private final boolean isHeavy;
   private final boolean isNamedByClient;
+  private final int textHash;
   private final List<Leg> legs = new ArrayList<>();
   private final byte[][] replies;
   private final CompletableFuture<byte[][]> result = new CompletableFuture<>();
@@ -67,8 +68,9 @@ final class Wave {
    * @param asks at least one, all of one kind
    * @param isNamedByClient whether the client chose the snapshot, and so may hear that it expired
    */
-  Wave(Shared shared, int partitions, List<Ask> asks, boolean isNamedByClient) {
+  Wave(Shared shared, int partitions, List<Ask> asks, boolean isNamedByClient, int textHash) {
     this.shared = shared;
+    this.textHash = textHash;
     this.isHeavy = asks.getFirst().kind().isHeavy();
     this.isNamedByClient = isNamedByClient;
     this.replies = new byte[partitions][];
@@ -185,7 +187,7 @@ final class Wave {
     }
 
     private boolean tryFirst(Predicate<Peer> isSuitable) {
-      for (Peer peer : shared.row.nodesOf(ask.partition(), draw)) {
+      for (Peer peer : shared.row.nodesOf(ask, textHash, draw)) {
         if (!tried.contains(peer) && isSuitable.test(peer)) {
           var sent = new Try(peer, shared.loop.nanos(), peer.ask(ask));
           tried.add(peer);

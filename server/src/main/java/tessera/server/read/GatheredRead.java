@@ -46,7 +46,7 @@ final class GatheredRead implements SearchContext {
   /** An event loop merges no more than this for one request. */
   private static final long QUICK_REPLY_BYTES = 512 << 10;
 
-  private record Wave(Gather<?> gather, CompletableFuture<byte[][]> replies) {}
+  private record Wave(GatheredWork.Part part, CompletableFuture<byte[][]> replies) {}
 
   private final Shared shared;
   private final PinnedRead read;
@@ -197,7 +197,7 @@ final class GatheredRead implements SearchContext {
   private void beginParts() {
     while (begun < work.count() && unwritten.size() < partsAtOnce()) {
       unwritten.add(work.part(begun++, read, this));
-      ask(unwritten.getLast().gather(), Ask.Kind.SEARCH);
+      ask(unwritten.getLast(), Ask.Kind.SEARCH);
     }
   }
 
@@ -205,11 +205,11 @@ final class GatheredRead implements SearchContext {
     byte[][] replies = wave.replies.resultNow();
     for (int partition = 0; partition < replies.length; partition++) {
       if (replies[partition] != null) {
-        wave.gather.accept(partition, replies[partition]);
+        wave.part.gather().accept(partition, replies[partition]);
       }
     }
-    boolean areKept = wave.gather.keepsReplies();
-    ask(wave.gather, Ask.Kind.FOLLOW_UP);
+    boolean areKept = wave.part.gather().keepsReplies();
+    ask(wave.part, Ask.Kind.FOLLOW_UP);
     if (areKept) {
       keptBytes += sizeOf(replies);
     } else {
@@ -217,11 +217,11 @@ final class GatheredRead implements SearchContext {
     }
   }
 
-  private void ask(Gather<?> gather, Ask.Kind ifLight) {
-    List<Gather.Ask> asks = gather.nextAsks(this);
+  private void ask(GatheredWork.Part part, Ask.Kind ifLight) {
+    List<Gather.Ask> asks = part.gather().nextAsks(this);
     if (!asks.isEmpty()) {
       byte[][] bodies = Partitions.bodiesOf(asks, read.partitionCount());
-      waves.add(new Wave(gather, read.ask(kindOr(ifLight), bodies)));
+      waves.add(new Wave(part, read.ask(kindOr(ifLight), part.textHash(), bodies)));
       var _ = waves.getLast().replies.thenAccept(this::hold);
     }
   }

@@ -1,6 +1,7 @@
 package tessera.server.read;
 
 import java.util.function.Consumer;
+import tessera.cluster.api.Partitions;
 import tessera.index.SearchContext;
 import tessera.index.search.gather.Gather;
 import tessera.server.http.Response;
@@ -10,7 +11,11 @@ import tessera.server.http.Response;
  */
 interface GatheredWork {
   /** Once its gather has ended, it is appended to the parts before it. */
-  record Part(Gather<?> gather, Consumer<AnswerBuffer> write) {}
+  record Part(Gather<?> gather, int textHash, Consumer<AnswerBuffer> write) {
+    Part(Gather<?> gather, Consumer<AnswerBuffer> write) {
+      this(gather, Partitions.NO_TEXT, write);
+    }
+  }
 
   int count();
 

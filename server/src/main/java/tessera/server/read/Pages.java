@@ -93,7 +93,10 @@ final class Pages implements ReadWork, GatheredWork {
       var gather =
           Gather.search(members, read.index().schema(), request, after, read.partitionCount())
               .profiledIn(profile);
-      return new Part(gather, answer -> appendRest(gather.write(answer.json()), profile, answer));
+      return new Part(
+          gather,
+          TextAffinity.hashOf(request.query, read.index(), read.partitionCount()),
+          answer -> appendRest(gather.write(answer.json()), profile, answer));
     }
 
     private SearchProfile newProfile() {
@@ -263,6 +266,7 @@ final class Pages implements ReadWork, GatheredWork {
     Part members = page(index, context).gather(sources.get(index).members(), read);
     return new Part(
         members.gather(),
+        members.textHash(),
         answer -> {
           int start = answer.append(textBefore(index)).length();
           members.write().accept(answer);

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
+import tessera.cluster.api.Partitions;
 import tessera.index.SearchContext;
 import tessera.index.search.gather.Gather;
 import tessera.server.http.Response;
@@ -37,7 +38,7 @@ record PartitionedLayout(SearchScheduler scheduler, HeavyWorkLimiter limiter) im
   public void census(PinnedRead read, long soughtVersion, Consumer<Census> then) {
     byte[][] bodies = new byte[read.partitionCount()][];
     Arrays.setAll(bodies, _ -> ByteBuffer.allocate(Long.BYTES).putLong(soughtVersion).array());
-    var replies = read.ask(Ask.Kind.CENSUS, bodies);
+    var replies = read.ask(Ask.Kind.CENSUS, Partitions.NO_TEXT, bodies);
     read.resumeAfter(
         replies,
         () ->

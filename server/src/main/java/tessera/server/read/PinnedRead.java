@@ -190,11 +190,11 @@ final class PinnedRead {
   }
 
   /** See {@link Partitions#ask}. */
-  CompletableFuture<byte[][]> ask(Ask.Kind kind, byte[][] bodies) {
+  CompletableFuture<byte[][]> ask(Ask.Kind kind, int textHash, byte[][] bodies) {
     return plan.service()
         .partitions()
         .orElseThrow()
-        .ask(kind, token, plan.isNamedByClient(), bodies);
+        .ask(kind, token, plan.isNamedByClient(), textHash, bodies);
   }
 
   /** The same for an export, whose thread may wait, and whose client has been told its snapshot. */

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.Ask;
@@ -45,6 +46,7 @@ import tessera.store.read.Snapshot;
 /** Any node reads all the partitions at one snapshot that meets the read's terms, or refuses. */
 class GathererTest extends Scenario {
   private static final int PARTITIONS = 3;
+  private static final int TEXTS = 60;
   private static final Limits LIMITS = new Limits(ofSeconds(3), ofSeconds(4), ofMinutes(60), 0, 1);
   private static final Duration THREE_LEASES = LIMITS.pinLease().multipliedBy(3);
   private static final ReadConsistency FRESH =
@@ -306,6 +308,61 @@ class GathererTest extends Scenario {
   }
 
   @Test
+  void everyGathererAsksTheSameNodeForATextAndOnlyALostNodesTextsMove() {
+    start();
+    List<Machine> asked = answerInPartitionOne(_ -> completedFuture(new byte[0]));
+    List<Machine> before = askForTexts(gatherer, asked);
+    assertThat(cluster.partition(1).machines())
+        .allSatisfy(node -> assertThat(before).filteredOn(node::equals).hasSizeBetween(10, 30));
+    for (Machine other : List.of(p, cluster.partition(1).standbys().getLast())) {
+      assertThat(askForTexts(other, asked)).as("the nodes that %s asks", other).isEqualTo(before);
+    }
+
+    Machine lost = cluster.partition(1).standbys().getFirst();
+    lost.kill();
+    List<Machine> after = askForTexts(gatherer, asked);
+    assertThat(IntStream.range(0, TEXTS).filter(i -> !after.get(i).equals(before.get(i))))
+        .allMatch(i -> before.get(i).equals(lost));
+  }
+
+  @Test
+  void aTextLeavesItsNodeWhileThatIsBusyOrLacksTheSnapshot() {
+    start();
+    List<Machine> asked = answerInPartitionOne(_ -> completedFuture(new byte[0]));
+    askAll(gatherer, Ask.Kind.HEAVY_SEARCH);
+    Machine chosen = asked.getFirst();
+    Machine other =
+        cluster.partition(1).standbys().stream().filter(n -> !n.equals(chosen)).findFirst().get();
+    List<Machine> before = askForTexts(gatherer, asked);
+    for (Load load : List.of(new Load(4, 0, 0, false), Load.NONE)) {
+      answerWithLoad(other, load, () -> asked.add(other));
+      IntStream.range(0, 20).forEach(_ -> askForTexts(gatherer, asked));
+      assertThat(Collections.frequency(askForTexts(gatherer, asked), other))
+          .as("its asks under %s", load)
+          .isIn(
+              load.equals(Load.NONE)
+                  ? List.of(Collections.frequency(before, other))
+                  : List.of(0, 1, 2));
+    }
+
+    hold(logTo(other));
+    cluster.save(idIn(1, W));
+    cluster.runFor(ofMillis(100));
+    asked.clear();
+    askAll(gatherer, Ask.Kind.HEAVY_SEARCH, 1 + before.indexOf(other));
+    assertThat(asked).hasSize(1).doesNotContain(other);
+  }
+
+  /** The node of partition 1 that answers each, once the gatherer has had a second to learn. */
+  private List<Machine> askForTexts(Machine node, List<Machine> asked) {
+    askAll(node, Ask.Kind.HEAVY_SEARCH, 1);
+    cluster.runFor(ofSeconds(1));
+    asked.clear();
+    IntStream.rangeClosed(1, TEXTS).forEach(text -> askAll(node, Ask.Kind.HEAVY_SEARCH, text));
+    return List.copyOf(asked);
+  }
+
+  @Test
   void asksLeaveANodeThatIsIdleButSlow() {
     start();
     List<Machine> slow = new ArrayList<>();
@@ -451,9 +508,14 @@ class GathererTest extends Scenario {
   }
 
   private void askAll(Machine node, Ask.Kind kind) {
+    askAll(node, kind, Partitions.NO_TEXT);
+  }
+
+  private void askAll(Machine node, Ask.Kind kind, int textHash) {
     Token newest = node.store().snapshots().newestToken().orElseThrow();
     var replies =
-        node.call(_ -> partitionsOf(node).ask(kind, newest, false, new byte[PARTITIONS][0]));
+        node.call(
+            _ -> partitionsOf(node).ask(kind, newest, false, textHash, new byte[PARTITIONS][0]));
     cluster.await("the wave ends", replies::isDone);
   }
 

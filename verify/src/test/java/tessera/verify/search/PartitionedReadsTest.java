@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
@@ -154,6 +155,30 @@ class PartitionedReadsTest extends CatalogueFixture {
     }
     int all = partitions.searchesByRounds.values().stream().mapToInt(count -> count).sum();
     assertThat(partitions.searchesByRounds.get(1)).isGreaterThan(all * 9 / 10);
+  }
+
+  @Test
+  void aPartitionAssumesWronglyOnlyOnceForTheSameWords() {
+    catalogue.apply(
+        IntStream.range(0, 200)
+            .mapToObj(
+                id ->
+                    Json.object()
+                        .put("id", "a" + id)
+                        .put("title", id < 12 ? "oak lamp" : id % 2 == 0 ? "oak desk" : "tin lamp"))
+            .map(listing -> RandomChanges.operation("put", listing)));
+    Snapshot snapshot = catalogue.snapshot();
+    // One partition has all the exact matches, and so the others give up a word.
+    Partitions partitions =
+        new Partitions(
+            snapshot.index(),
+            2,
+            id -> Integer.parseInt(id.utf8ToString().substring(1)) < 100 ? 0 : 1);
+    ObjectNode body = Json.object().put("q", "oak lamp").put("match", "most").put("limit", 0);
+    for (int i = 0; i < 3; i++) {
+      comparePages(snapshot, List.of(partitions), body);
+    }
+    assertThat(partitions.searchesByRounds).isEqualTo(Map.of(2, 1, 1, 2));
   }
 
   @Test

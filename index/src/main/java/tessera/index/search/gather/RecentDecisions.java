@@ -15,7 +15,9 @@ import tessera.index.segment.SegmentCache;
  * answer. See journal/asking-for-less.md.
  */
 final class RecentDecisions {
-  /** Any thread. A slot holds a hash of the query and the question, whose last bit is the answer. */
+  /**
+   * Any thread. A slot holds a hash of the query and the question, whose last bit is the answer.
+   */
   private static final SegmentCache.Key<AtomicIntegerArray> KEY = new SegmentCache.Key<>();
 
   private static final int SLOT_BITS = 18;

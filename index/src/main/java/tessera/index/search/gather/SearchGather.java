@@ -147,15 +147,15 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
 
   /** Among so many hits the page is likely to lie; 0 if it is better fetched once it is known. */
   private int likelyDepth() {
-    boolean isReordered =
-        request.distinct.isPresent()
-            || request.relevance.isPresent()
-            || request.composition.isPresent();
+    boolean isThinned = request.distinct.isPresent() || request.composition.isPresent();
+    boolean isReordered = isThinned || request.relevance.isPresent();
     if (after != null) {
       // A page that is read from the start may lie anywhere, but is usually an early one.
       return (isReordered ? MAX_SHOWN_PAGES : 1) * request.limit;
     }
-    int depth = request.offset + (isReordered ? 2 : 1) * request.limit;
+    // A partition's own order of scores is nearly the page's.
+    int spare = isThinned ? request.limit : isReordered ? request.limit / 4 : 0;
+    int depth = request.offset + request.limit + spare;
     return depth <= MAX_SHOWN_PAGES * request.limit ? depth : 0;
   }
 

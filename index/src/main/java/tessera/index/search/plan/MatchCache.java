@@ -18,8 +18,8 @@ import tessera.index.segment.SegmentCache;
  * lists have in common. That comes before deletes, patches and filters, so an entry is true for
  * every snapshot, and is only ever evicted. Any thread.
  *
- * <p>A key's entries go into one {@link MatchRing} when it is first asked for, and into another when
- * it comes again. So queries that come once, however many, push out only each other. See
+ * <p>A key's entries go into one {@link MatchRing} when it is first asked for, and into another
+ * when it comes again. So queries that come once, however many, push out only each other. See
  * journal/match-cache-at-size.md.
  */
 public final class MatchCache {
@@ -35,7 +35,9 @@ public final class MatchCache {
   private static final int QUERY_BYTES_PER_WORD_BYTE = 4;
   private static final long NO_SEGMENT = -1;
 
-  /** The entries of one key in each segment. They have a number in its place, which no other gets. */
+  /**
+   * The entries of one key in each segment. They have a number in its place, which no other gets.
+   */
   public final class Shelf {
     private final MatchKey key;
     private final boolean isNew;
