@@ -3,6 +3,7 @@ package tessera.index.ranking;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
+import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,34 +24,42 @@ import tools.jackson.databind.JsonNode;
  *      | [FEATURE, THRESHOLD, MISSING_GOES_LEFT]     a value up to the threshold goes left
  * </pre>
  *
- * <p>Which way a listing goes cannot be predicted, so nothing here branches on it. All rows take a
- * step in one tree together, and a leaf leads to itself. See journal/own-ranking.md.
+ * <p>Which way a listing goes cannot be predicted, so no split branches on it. A long stands for 64
+ * rows, and a split divides them all with one mask. See journal/own-ranking.md.
  */
 public final class TreeModel {
-  static final int MAX_DEPTH = 64;
+  static final int MAX_DEPTH = 256;
   static final int MAX_NODES = 200_000;
 
+  private static final int MAX_TREES = 5_000;
   private static final int MAX_FEATURES = 200;
 
-  /** The depths of all its trees together. */
-  private static final int MAX_STEPS = 10_000;
-
-  // A packed node has its left child, which its right one follows, a threshold's rank and a column.
-  private static final int FIELD_BITS = 20;
-  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+  /** So many nodes cost a row about as much as adding one leaf does. */
+  private static final int NODES_PER_STEP = 16;
 
   private final int featureCount;
   private final double base;
   private final long fingerprint;
-  private final int[] roots;
-  private final int[] depths;
-  private final long[] nodes;
-  private final double[] leaves;
 
-  /** For each feature, ascending. Values are compared by how many of them they exceed. */
+  /** For each feature, ascending. */
   private final double[][] thresholds;
 
-  private int placed;
+  /**
+   * Where each feature's masks begin. A threshold has two, for the rows that go left: without those
+   * that lack the value, and with them. A spare pair follows the last.
+   */
+  private final int[] firstMasks;
+
+  // A tree's root has slot 0, and its nth split's children have the slots 2n + 1 and 2n + 2.
+  private final int[] splitCounts;
+  private final int[] splitSlots;
+  private final int[] splitMasks;
+  private final int[] leafSlots;
+  private final double[] leaves;
+
+  // How many have been read.
+  private int splitCount;
+  private int leafCount;
 
   private TreeModel(JsonNode model) {
     JsonNode trees = model.path("trees");
@@ -63,22 +72,24 @@ public final class TreeModel {
         "may have 1 to " + MAX_FEATURES + " features");
     base = finite(model.path("base"));
     int nodeCount = trees.valueStream().mapToInt(JsonNode::size).sum();
-    if (nodeCount > MAX_NODES) {
+    if (nodeCount > MAX_NODES || trees.size() > MAX_TREES) {
       throw tooLarge();
     }
     thresholds = thresholdsIn(trees);
-    nodes = new long[nodeCount];
-    leaves = new double[nodeCount];
-    roots = new int[trees.size()];
-    depths = new int[trees.size()];
-    for (int tree = 0; tree < roots.length; tree++) {
-      require(trees.get(tree).isArray() && !trees.get(tree).isEmpty(), "a tree lists its nodes");
-      roots[tree] = placed++;
-      int end = place(trees.get(tree), 0, roots[tree], tree, 0);
-      require(end == trees.get(tree).size(), "a tree has nodes left over");
+    firstMasks = new int[featureCount + 1];
+    for (int feature = 0; feature < featureCount; feature++) {
+      firstMasks[feature + 1] = firstMasks[feature] + 2 * (thresholds[feature].length + 1);
     }
-    if (steps() > MAX_STEPS) {
-      throw tooLarge();
+    splitCounts = new int[trees.size()];
+    splitSlots = new int[nodeCount];
+    splitMasks = new int[nodeCount];
+    leafSlots = new int[nodeCount];
+    leaves = new double[nodeCount];
+    for (int tree = 0; tree < splitCounts.length; tree++) {
+      require(trees.get(tree).isArray(), "a tree must list its nodes");
+      Iterator<JsonNode> nodes = trees.get(tree).iterator();
+      readSubtree(nodes, 0, tree, 0);
+      require(!nodes.hasNext(), "a tree has nodes left over");
     }
     fingerprint = StringHelper.murmurhash3_x64_128(new BytesRef(model.toString()))[0];
   }
@@ -92,9 +103,9 @@ public final class TreeModel {
     return new TreeModel(model);
   }
 
-  /** How many steps it takes for each listing. */
+  /** About how many nanoseconds it takes for each listing. */
   public int steps() {
-    return IntStream.of(depths).map(depth -> Math.max(depth, 1)).sum();
+    return splitCounts.length + (splitCount + leafCount) / NODES_PER_STEP;
   }
 
   public long fingerprint() {
@@ -115,45 +126,67 @@ public final class TreeModel {
    * @param features a column for each, with NaN for a missing value
    */
   public double[] predict(double[][] features, int rows) {
-    int[] ranks = ranksOf(features, rows);
-    int width = 2 * featureCount;
     double[] sums = new double[rows];
     Arrays.fill(sums, base);
-    int[] reached = new int[rows];
-    for (int tree = 0; tree < roots.length; tree++) {
-      Arrays.fill(reached, roots[tree]);
-      for (int step = 0; step < depths[tree]; step++) {
-        for (int row = 0; row < rows; row++) {
-          long node = nodes[reached[row]];
-          int rank = ranks[row * width + (int) (node >>> (2 * FIELD_BITS))];
-          int lead = ((int) (node >>> FIELD_BITS) & FIELD_MASK) - rank;
-          reached[row] = ((int) node & FIELD_MASK) + (lead >>> (Integer.SIZE - 1));
-        }
+    long[] masks = new long[firstMasks[featureCount]];
+    long[] reached = new long[1 + 2 * IntStream.of(splitCounts).max().orElse(0)];
+    for (int from = 0; from < rows; from += Long.SIZE) {
+      int count = Math.min(Long.SIZE, rows - from);
+      Arrays.fill(masks, 0);
+      for (int feature = 0; feature < featureCount; feature++) {
+        fillMasks(feature, features[feature], from, count, masks);
       }
-      for (int row = 0; row < rows; row++) {
-        sums[row] += leaves[reached[row]];
-      }
+      reached[0] = -1L >>> (Long.SIZE - count);
+      addTrees(masks, reached, sums, from);
     }
     return sums;
   }
 
-  /** Each feature has two columns: a missing value is the least in one, and then the greatest. */
-  private int[] ranksOf(double[][] features, int rows) {
-    int[] ranks = new int[rows * 2 * featureCount];
-    for (int feature = 0; feature < featureCount; feature++) {
-      for (int row = 0; row < rows; row++) {
-        double value = features[feature][row];
-        int at = 2 * (row * featureCount + feature);
-        ranks[at] = Double.isNaN(value) ? 0 : rankOf(value, feature);
-        ranks[at + 1] = Double.isNaN(value) ? FIELD_MASK : ranks[at];
+  private void fillMasks(int feature, double[] values, int from, int count, long[] masks) {
+    long missing = 0;
+    for (int row = 0; row < count; row++) {
+      if (Double.isNaN(values[from + row])) {
+        missing |= 1L << row;
+      } else {
+        masks[maskOf(feature, values[from + row])] |= 1L << row;
       }
     }
-    return ranks;
+    long left = 0;
+    for (int at = firstMasks[feature]; at < firstMasks[feature + 1]; at += 2) {
+      left |= masks[at];
+      masks[at] = left;
+      masks[at + 1] = left | missing;
+    }
   }
 
-  private int rankOf(double value, int feature) {
-    int found = Arrays.binarySearch(thresholds[feature], value + 0.0);
-    return found < 0 ? ~found : found;
+  /** That of the least threshold which a value does not exceed. The bisection has no branch. */
+  private int maskOf(int feature, double value) {
+    double[] own = thresholds[feature];
+    int below = 0;
+    for (int length = own.length + 1; length > 1; length -= length >>> 1) {
+      long lead = Double.doubleToRawLongBits(own[below + (length >>> 1) - 1] - value);
+      below += (length >>> 1) & (int) (lead >> (Long.SIZE - 1));
+    }
+    return firstMasks[feature] + 2 * below;
+  }
+
+  private void addTrees(long[] masks, long[] reached, double[] sums, int firstRow) {
+    int split = 0;
+    int leaf = 0;
+    for (int count : splitCounts) {
+      for (int n = 0; n < count; n++, split++) {
+        long rows = reached[splitSlots[split]];
+        long left = rows & masks[splitMasks[split]];
+        reached[2 * n + 1] = left;
+        reached[2 * n + 2] = rows ^ left;
+      }
+      for (int n = 0; n <= count; n++, leaf++) {
+        double value = leaves[leaf];
+        for (long rows = reached[leafSlots[leaf]]; rows != 0; rows &= rows - 1) {
+          sums[firstRow + Long.numberOfTrailingZeros(rows)] += value;
+        }
+      }
+    }
   }
 
   private double[][] thresholdsIn(JsonNode trees) {
@@ -177,29 +210,23 @@ public final class TreeModel {
     return feature;
   }
 
-  /** Packs the subtree that is listed from an index on, and returns the index after it. */
-  private int place(JsonNode listed, int from, int slot, int tree, int depth) {
+  private void readSubtree(Iterator<JsonNode> nodes, int slot, int tree, int depth) {
     if (depth > MAX_DEPTH) {
       throw tooLarge();
     }
-    JsonNode node = listed.path(from);
-    depths[tree] = Math.max(depths[tree], depth);
+    require(nodes.hasNext(), "a tree lacks leaves");
+    JsonNode node = nodes.next();
     if (!node.isArray()) {
-      leaves[slot] = finite(node);
-      nodes[slot] = pack(0, FIELD_MASK, slot);
-      return from + 1;
+      leafSlots[leafCount] = slot;
+      leaves[leafCount++] = finite(node);
+      return;
     }
-    int left = placed;
-    placed += 2;
-    require(placed <= roots[tree] + listed.size(), "a tree lacks leaves");
-    int feature = featureOf(node);
-    int column = 2 * feature + (node.get(2).booleanValue() ? 0 : 1);
-    nodes[slot] = pack(column, rankOf(finite(node.get(1)), feature), left);
-    return place(listed, place(listed, from + 1, left, tree, depth + 1), left + 1, tree, depth + 1);
-  }
-
-  private static long pack(int column, int rank, int left) {
-    return ((long) column << (2 * FIELD_BITS)) | ((long) rank << FIELD_BITS) | left;
+    splitSlots[splitCount] = slot;
+    splitMasks[splitCount++] =
+        maskOf(featureOf(node), finite(node.get(1))) + (node.get(2).booleanValue() ? 1 : 0);
+    int left = 2 * splitCounts[tree]++ + 1;
+    readSubtree(nodes, left, tree, depth + 1);
+    readSubtree(nodes, left + 1, tree, depth + 1);
   }
 
   private static double finite(JsonNode number) {
@@ -210,8 +237,7 @@ public final class TreeModel {
 
   static Refusal tooLarge() {
     return TOO_LARGE.because(
-        "may have up to %d nodes, in trees of depths up to %d that add up to %d"
-            .formatted(MAX_NODES, MAX_DEPTH, MAX_STEPS));
+        "may have up to %d nodes, in %d trees that are up to %d deep".formatted(MAX_NODES, MAX_TREES, MAX_DEPTH));
   }
 
   static void require(boolean holds, String otherwise) {
