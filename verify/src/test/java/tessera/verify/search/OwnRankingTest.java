@@ -118,6 +118,10 @@ class OwnRankingTest extends ShopFixture {
     assertNotStored("'presets':{'shopper':{}}", stored, "presets: the name \"shopper\" must be");
     assertNotStored("'rules':{'r':{'pinned':['a']}}", stored, "rules.r: needs q or contains");
     assertNotStored("'rules':{'r':{'q':'a','boosts':[1]}}", stored, "rules.r: boosts: boost 1");
+    assertNotStored(
+        "'rules':{'r':{'q':'a','boosts':[{'field':'place','from':9,'to':0,'points':5}]}}",
+        stored,
+        "rules.r: boosts: boost 1: field \"place\": needs a centre");
     assertNotStored(CHEAP_MODEL, empty.withFormats(Formats.PREVIOUS), "a stored preset, model");
     var toKeyword =
         new ConfigChange.Reindex(json("'fields':{'price':{'type':'keyword'}}").toString());

@@ -116,6 +116,10 @@ class SimilarSearchesTest {
     if (random.nextBoolean()) {
       search.putObject("filter").putObject("stock").put("gte", random.nextInt(12));
     }
+    if (search.get("limit").intValue() % 3 == 0) {
+      search.put("score", "exp(3 * similar) - price / 100 + rank");
+      search.putArray("candidates").addObject().putArray("positions").add(2).add(5);
+    }
     return search;
   }
 

@@ -1,5 +1,6 @@
 package tessera.index.search.page;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -247,6 +248,11 @@ public final class IndexHits implements HitSource<Hit> {
   public List<SortedHit<Hit>> withOwnKeys(Candidates list, List<SortedHit<Hit>> first) {
     if (list.sort().equals(request.sort)) {
       return first;
+    }
+    if (!list.positions().isEmpty()) {
+      // They are neither scored nor compared with other hits.
+      List<SortKey> unused = Collections.nCopies(request.sort.size(), SortKey.LAST);
+      return first.stream().map(entry -> new SortedHit<>(unused, entry.hit())).toList();
     }
     List<Hit> hits = first.stream().map(SortedHit::hit).toList();
     List<List<SortKey>> keys = sort.keysOf(hits, matches);

@@ -28,7 +28,8 @@ public final class StoredSearches {
         (key, json) -> {
           try {
             if (isChecked.test(key) && !EntryKind.MODELS.has(key)) {
-              check(Ranking.effectOf(key, json), ranking, schema);
+              ObjectNode search = Ranking.effectOf(key, json);
+              var _ = SearchRequest.parse(EntryKind.PRESETS.has(key) ? asUsed(search, schema) : search, schema, ranking, false);
             }
           } catch (Refusal refusal) {
             throw refusal.at(key);
@@ -36,7 +37,8 @@ public final class StoredSearches {
         });
   }
 
-  private static void check(ObjectNode search, Ranking ranking, Schema schema) {
+  /** A search that names a preset says where its shopper is. One that sets off a rule may not. */
+  private static ObjectNode asUsed(ObjectNode search, Schema schema) {
     Scopes.requireNoPair(search);
     RequestBody.require(
         search.path("preset").stringValue(Ranking.SHOPPER).equals(Ranking.SHOPPER),
@@ -44,13 +46,12 @@ public final class StoredSearches {
     if (search.hasNonNull("scope")) {
       var _ = Scopes.read(search.get("scope"), schema);
     }
-    // It is for each search to say where its shopper is.
     ObjectNode scope = search.putObject("scope");
     for (Field field : schema.fields()) {
       if (field.type() == FieldType.POINT) {
         scope.putObject(field.name()).putArray("near").add(0).add(0);
       }
     }
-    var _ = SearchRequest.parse(search, schema, ranking, false);
+    return search;
   }
 }
