@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tessera.client.NodeClient;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "ranking",
@@ -30,16 +31,20 @@ final class RankingCommand {
     return 0;
   }
 
-  @Command(name = "show", description = "Print those in force, as 'set' takes them.")
+  @Command(
+      name = "show",
+      description = "Print the presets and rules, as 'set' takes them, and name the models.")
   static final class Show implements Callable<Integer> {
     @Mixin TargetNode target;
     @Spec CommandSpec spec;
 
     @Override
     public Integer call() throws IOException {
-      JsonNode stored =
-          target.ask(NodeClient::ranking).asObject().retain("presets", "models", "rules");
-      spec.commandLine().getOut().println(stored.toPrettyString());
+      ObjectNode stored = target.ask(NodeClient::ranking).asObject();
+      for (String name : stored.path("models").propertyNames()) {
+        spec.commandLine().getErr().println("model: " + name);
+      }
+      spec.commandLine().getOut().println(stored.retain("presets", "rules").toPrettyString());
       return 0;
     }
   }

@@ -3,9 +3,9 @@ package tessera.index.ranking;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
-import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
@@ -237,7 +237,8 @@ public final class TreeModel {
 
   static Refusal tooLarge() {
     return TOO_LARGE.because(
-        "may have up to %d nodes, in %d trees that are up to %d deep".formatted(MAX_NODES, MAX_TREES, MAX_DEPTH));
+        "may have up to %d nodes, in %d trees that are up to %d deep"
+            .formatted(MAX_NODES, MAX_TREES, MAX_DEPTH));
   }
 
   static void require(boolean holds, String otherwise) {

@@ -15,7 +15,8 @@ import tessera.index.search.request.SearchRequest;
 import tessera.index.search.request.SortKey;
 
 /**
- * A hit among a partition's first for one list of {@link Candidates}. It is scored, unless the list has positions.
+ * A hit among a partition's first for one list of {@link Candidates}. It is scored, unless the list
+ * has positions.
  *
  * @param list that list's index
  * @param place in that list's order
@@ -26,7 +27,10 @@ record RemoteCandidate(int list, SearchAfter place, RemoteHit hit) {
     for (Candidates list : listsOf(request)) {
       List<SortedHit<Hit>> first = source.firstOf(list);
       List<SortedHit<Hit>> hits = source.withOwnKeys(list, first);
-      Scores scores = list.positions().isEmpty() ? source.scores(Window.of(hits.stream().map(SortedHit::hit).toList())) : null;
+      Scores scores =
+          list.positions().isEmpty()
+              ? source.scores(Window.of(hits.stream().map(SortedHit::hit).toList()))
+              : null;
       out.count(hits.size());
       for (int i = 0; i < hits.size(); i++) {
         RemoteHit.write(hits, i, scores == null ? null : scores.row(i), source, request, out);
@@ -40,7 +44,8 @@ record RemoteCandidate(int list, SearchAfter place, RemoteHit hit) {
     List<RemoteCandidate> all = new ArrayList<>();
     for (int list = 0; list < lists.size(); list++) {
       for (int left = in.length(); left > 0; left--) {
-        RemoteHit hit = RemoteHit.read(in, request, lists.get(list).positions().isEmpty(), partition);
+        RemoteHit hit =
+            RemoteHit.read(in, request, lists.get(list).positions().isEmpty(), partition);
         List<SortKey> keys = new ArrayList<>();
         lists.get(list).sort().forEach(_ -> keys.add(new SortKey(in.signed(), in.flag())));
         all.add(new RemoteCandidate(list, new SearchAfter(0, keys, hit.rank(), hit.id()), hit));

@@ -29,7 +29,12 @@ public final class StoredSearches {
           try {
             if (isChecked.test(key) && !EntryKind.MODELS.has(key)) {
               ObjectNode search = Ranking.effectOf(key, json);
-              var _ = SearchRequest.parse(EntryKind.PRESETS.has(key) ? asUsed(search, schema) : search, schema, ranking, false);
+              var _ =
+                  SearchRequest.parse(
+                      EntryKind.PRESETS.has(key) ? asUsed(search, schema) : search,
+                      schema,
+                      ranking,
+                      false);
             }
           } catch (Refusal refusal) {
             throw refusal.at(key);
