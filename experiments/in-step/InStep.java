@@ -22,7 +22,7 @@ import java.util.function.BiFunction;
  * queries}, a scratch folder, how many searches warm up, how many are timed, and each build's class
  * path, which has {@link Player}. Properties: {@code profile} names a file for async-profiler's
  * stacks, {@code times} one for each search's times, and {@code least} and {@code most}
- * hide the segments of other sizes.
+ * hide the segments of other sizes. With {@code tape}, each turn starts with a flush: see {@link Player}.
  */
 public final class InStep {
   private static final int TURN = 100;
@@ -56,6 +56,9 @@ public final class InStep {
       }
       for (int turn = 0; turn < builds.size(); turn++) {
         int build = (turn + from / TURN) % builds.size();
+        if (System.getProperty("tape") != null) {
+          ((Runnable) builds.get(build)).run();
+        }
         for (int n = from; n < from + TURN; n++) {
           String line = lines.get(n);
           kinds[n] = line.substring(10, line.indexOf('"', 10));

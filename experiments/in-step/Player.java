@@ -1,5 +1,7 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,10 +21,24 @@ import tessera.store.Store;
 import tessera.store.config.Tuning;
 import tessera.store.env.FileDisk;
 import tessera.store.env.ThreadLoop;
+import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.part.Blob;
+import tessera.store.part.Blobs;
+import tessera.store.read.Snapshot;
 
-/** One build's searcher, on its own copy of a store. It merges nothing, so all meet the same segments. */
-public final class Player implements BiFunction<byte[], Boolean, byte[]> {
-  final IndexView view;
+/**
+ * One build's searcher, on its own copy of a store. It merges nothing, so all meet the same segments.
+ * The property `tape` names a folder with the primary's later `records`, each after its length, and in
+ * `later` the files that they need.
+ */
+public final class Player implements BiFunction<byte[], Boolean, byte[]>, Runnable {
+  IndexView view;
+  private final ThreadLoop loop = new ThreadLoop("store", 16L << 30, ThreadLoop::halt);
+  private final Store store;
+  private final int least;
+  private DataInputStream records;
+  private Snapshot snapshot;
   private final Searcher searcher = new Searcher();
   private final BytesRefBuilder answer = new BytesRefBuilder();
   private SearchAfter next;
@@ -40,9 +56,8 @@ public final class Player implements BiFunction<byte[], Boolean, byte[]> {
         }
       }
     }
-    var loop = new ThreadLoop("store", 16L << 30, ThreadLoop::halt);
     FileDisk disk = FileDisk.open(copy);
-    Store store = on(loop, () -> Store.open(disk, loop, new Random(1), Tuning.DEFAULT, ThreadLoop::halt));
+    store = on(loop, () -> Store.open(disk, loop, new Random(1), Tuning.DEFAULT, ThreadLoop::halt));
     var committed = new CompletableFuture<Boolean>();
     loop.execute(() -> store.log().sync(() -> {
       store.log().commit(store.log().durable());
@@ -52,15 +67,62 @@ public final class Player implements BiFunction<byte[], Boolean, byte[]> {
     do {
       Thread.sleep(300);
     } while (on(loop, store.recovery()::isLoading));
-    IndexView whole = store.snapshots().newest().index();
     var own = new java.util.Properties();
     try (var in = Player.class.getResourceAsStream("/player.properties")) {
       own.load(in == null ? java.io.InputStream.nullInputStream() : in);
     }
-    int least = Integer.parseInt(own.getProperty("least", System.getProperty("least", "0")));
+    least = Integer.parseInt(own.getProperty("least", System.getProperty("least", "0")));
+    pinNewest();
+    System.err.println("live/size " + view.segments().stream().map(live -> live.liveCount() + "/" + live.segment().size()).toList());
+  }
+
+  /** Plays the tape up to its next flush, if it has one. */
+  @Override
+  public void run() {
+    Path tape = Path.of(System.getProperty("tape"));
+    try {
+      records = records != null ? records : new DataInputStream(new BufferedInputStream(Files.newInputStream(tape.resolve("records"))));
+      for (boolean isFlush = false; !isFlush && records.available() > 0; ) {
+        LogRecord record = LogRecord.decode(records.readNBytes(records.readInt()));
+        for (var blob : record.needs()) {
+          receive(blob, tape.resolve("later").resolve(blob.name()));
+        }
+        on(loop, () -> {
+          store.log().append(record);
+          store.log().commit(record.id().position());
+          return true;
+        });
+        isFlush = record.edit() instanceof Edit.Commit;
+      }
+      while (on(loop, store.recovery()::isLoading)) {
+        Thread.sleep(2);
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+    snapshot.close();
+    pinNewest();
+  }
+
+  private void receive(Blob blob, Path file) throws IOException, InterruptedException {
+    try (var in = Files.newInputStream(file)) {
+      for (byte[] chunk; !on(loop, () -> store.blobs().holds(blob)) && (chunk = in.readNBytes(Blobs.CHUNK_BYTES)).length > 0; ) {
+        byte[] bytes = chunk;
+        var written = new CompletableFuture<Boolean>();
+        loop.execute(() -> store.blobs().write(blob, bytes, () -> written.complete(true)));
+        written.join();
+      }
+    }
+    while (!on(loop, () -> store.blobs().holds(blob))) {
+      Thread.sleep(1);
+    }
+  }
+
+  private void pinNewest() {
+    snapshot = store.snapshots().newest();
+    IndexView whole = snapshot.index();
     int most = Integer.getInteger("most", Integer.MAX_VALUE);
     view = whole.with(whole.segments().stream().filter(live -> live.segment().size() >= least && live.segment().size() <= most).toList());
-    System.err.println("live/size " + view.segments().stream().map(live -> live.liveCount() + "/" + live.segment().size()).toList());
   }
 
   /** The answer, with its cursor. It may go on from the search before. */
