@@ -88,7 +88,7 @@ public final class InStep {
         }
       }
     }
-    profiler("stop,collapsed,file=" + System.getProperty("profile"));
+    profiler("stop,collapsed,ann,file=" + System.getProperty("profile"));
     Map<String, List<Integer>> classes = new TreeMap<>();
     for (int n = warm; n < end; n++) {
       for (String kind : List.of(kinds[n], "~mix", gaveUp[n] ? "~gave up words" : lines.get(n).contains("\"q\":") ? "~all words" : "~no words")) {

@@ -3,74 +3,105 @@ package tessera.index.search.collect;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.fuzzy.Grade;
-import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.fuzzy.GradedMatches;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.request.SearchAfter;
 
 /**
- * A page of near matches, in order of {@linkplain tessera.index.search.fuzzy.Grade grade} and then
- * in rank order. Each part is read until its least grade could no longer get onto the page.
+ * A page in order of {@link Grade}, and then in rank order. It first takes what is known in every
+ * segment, which mostly fills it. The lists are then read only for docs that could still get on.
  */
 public final class GradedPage {
+  /** A segment is read about a sixth past the last tie, so that the next search need not read it. */
+  private static final int SPARE_PIVOTS = 8;
+
   private final RankOrder order;
   private final Window window;
-  private final TopGrades best;
+  private final TopGrades top;
   private final DocBatch batch;
   private final int firstWant;
+
+  /** The page before has ended in this grade. */
+  private int firstGrade;
 
   public GradedPage(RankOrder order, Window window, DocBatch batch) {
     int limit = window.lacking();
     this.window = window;
     this.order = order;
-    best = new TopGrades(limit);
+    top = new TopGrades(limit, order);
     this.batch = batch;
-    firstWant = Math.clamp(limit, DocBatch.FIRST_WANT, DocBatch.CAPACITY);
+    firstWant = Math.clamp(limit + limit / 4, DocBatch.FIRST_WANT, DocBatch.CAPACITY);
   }
 
-  /**
-   * Whether a place is among the near matches. An exact match has a key of 0 or less, and no grade
-   * does.
-   */
-  public static boolean holds(@Nullable SearchAfter place) {
+  /** Whether a place is among the near matches. */
+  public static boolean holdsNear(@Nullable SearchAfter place) {
     return place != null && place.key() > 0;
   }
 
-  public void collect(List<MatchTiers.Near> parts, @Nullable SearchAfter after) {
-    for (MatchTiers.Near part : parts) {
-      scan(part, after);
+  /** Takes the first of those that come after a place, and are of a grade or worse. */
+  public void collect(List<GradedMatches> parts, int best, @Nullable SearchAfter after) {
+    firstGrade = after == null ? best : Grade.of(after.key(), after.lowerTier());
+    int[] starts =
+        after == null
+            ? new int[parts.size()]
+            : order.startsAfter(parts.stream().map(part -> part.matches).toList(), after);
+    int worst = Grade.WHOLE;
+    for (int i = 0; i < starts.length; i++) {
+      GradedMatches part = parts.get(i);
+      Plan plan = part.matches.plan;
+      starts[i] = Math.clamp(starts[i], plan.start(), plan.end());
+      worst = Math.max(worst, part.worst);
+      part.start();
+      takeKnown(part, starts[i], plan.end(), firstGrade);
+      takeKnown(part, plan.start(), starts[i], firstGrade + 1);
     }
-    best.addTo(window);
+    for (int level = Grade.levelOf(firstGrade); level <= Grade.levelOf(worst); level++) {
+      for (int i = 0; i < starts.length && Grade.bestOf(level) <= top.edge(); i++) {
+        Plan plan = parts.get(i).matches.plan;
+        takeNew(parts.get(i), starts[i], plan.end(), firstGrade, level);
+        takeNew(parts.get(i), plan.start(), starts[i], firstGrade + 1, level);
+      }
+    }
+    top.addTo(window);
   }
 
-  private void scan(MatchTiers.Near part, @Nullable SearchAfter after) {
-    Plan plan = part.matches().plan;
-    Hit start = after == null ? new Hit(0, false, plan.live(), -1) : Hit.markOf(after, plan.live());
-    long leastKey = Math.max(part.leastGrade(), start.key());
-    int[] grades = batch.aside().scores;
-    best.startRun(plan.live());
-    Hit bound = best.bound(leastKey);
-    // From this doc on, only a better grade than the bound's can get onto the page.
-    int tiesEnd =
-        bound == null || bound.key() < leastKey
-            ? plan.end()
-            : order.pivots().endAfter(bound, plan.segment());
-    int pastTies = bound == null ? Grade.ANY : (int) bound.key() - 1;
-    int want = firstWant;
-    for (int next = plan.start(); next < plan.end(); ) {
-      int worst = Math.min(best.worst(), next < tiesEnd ? Grade.ANY : pastTies);
-      if (leastKey > worst) {
+  private void takeKnown(GradedMatches part, int from, int to, int least) {
+    int best = Math.max(least, part.best());
+    top.startRun(part.matches.plan.live());
+    for (int next = from, want = firstWant; next < to; want = DocBatch.nextWant(want)) {
+      int worst = Math.min(part.worst, top.worst());
+      if (worst < best) {
         return;
       }
-      next = part.wording().readGraded(part.matches(), part.missing(), next, want, worst);
-      want = DocBatch.nextWant(want);
-      for (int i = 0; i < batch.count; i++) {
-        int grade = grades[i];
-        if (grade <= Math.min(best.worst(), batch.docs[i] < tiesEnd ? Grade.ANY : pastTies)
-            && grade >= start.key() + (batch.docs[i] > start.doc() ? 0 : 1)) {
-          best.add(batch.docs[i], grade);
+      next = part.readKnown(next, to, best, worst, want);
+      top.add(batch);
+    }
+  }
+
+  private void takeNew(GradedMatches part, int from, int to, int least, int level) {
+    int best = Math.max(Math.max(least, part.best()), Grade.bestOf(level));
+    int ofLevel = Math.min(part.worst, Grade.worstOf(level));
+    top.startRun(part.matches.plan.live());
+    for (int next = from, want = firstWant; ; want = DocBatch.nextWant(want)) {
+      int worst = Math.min(ofLevel, top.worst());
+      next = Math.max(next, part.frontier(worst));
+      if (next >= to || worst < best) {
+        return;
+      }
+      int end = to;
+      if (worst == top.edge()) {
+        int pivot = top.pivotOfEdge();
+        if (next < order.bound(part.matches.segment(), pivot)) {
+          end = Math.min(to, order.bound(part.matches.segment(), pivot, SPARE_PIVOTS));
+        } else if (--worst < best || (next = Math.max(next, part.frontier(worst))) >= to) {
+          return;
         }
       }
+      // Once the page is full, few docs pass however many are read.
+      int wanted = top.edge() == Grade.ANY ? want : Math.max(want, DocBatch.CAPACITY / 8);
+      next = part.readNew(next, end, best, worst, wanted);
+      top.add(batch);
     }
   }
 }

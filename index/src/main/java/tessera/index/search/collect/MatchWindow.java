@@ -1,7 +1,7 @@
 package tessera.index.search.collect;
 
 import java.util.List;
-import tessera.index.search.plan.Matches;
+import tessera.index.search.plan.KnownDocs;
 import tessera.index.segment.Segment;
 
 /**
@@ -17,7 +17,7 @@ final class MatchWindow {
 
   private static final int INTERPOLATIONS = 4;
 
-  private final List<Matches> parts;
+  private final List<? extends KnownDocs> parts;
   private final int wanted;
 
   /** A page puts what is before the window in order too, so only the window's end matters. */
@@ -32,7 +32,7 @@ final class MatchWindow {
 
   /** The first so many are known, and lie before the pivot, as do so many of each part's. */
   MatchWindow(
-      RankOrder order, List<Matches> parts, int wanted, int pivot, int[] counts, boolean forPage) {
+      RankOrder order, List<? extends KnownDocs> parts, int wanted, int pivot, int[] counts, boolean forPage) {
     this.parts = parts;
     this.wanted = wanted;
     this.forPage = forPage;
@@ -67,14 +67,14 @@ final class MatchWindow {
       RankedDocs sorted = RankedDocs.of(parts, new int[ends.length], ends, wanted, true);
       for (int i = 0; i < Math.min(wanted, endSum); i++) {
         window.add(
-            window.slotOf(parts.get(sorted.part(i)).plan.live()), sorted.doc(i), key, lowerTier);
+            window.slotOf(parts.get(sorted.part(i)).live()), sorted.doc(i), key, lowerTier);
       }
       return;
     }
     int[] taken = cut();
     for (int i = 0; i < taken.length; i++) {
-      Matches part = parts.get(i);
-      int slot = taken[i] == 0 ? 0 : window.slotOf(part.plan.live());
+      KnownDocs part = parts.get(i);
+      int slot = taken[i] == 0 ? 0 : window.slotOf(part.live());
       for (int index = 0; index < taken[i]; index++) {
         window.add(slot, part.known(index), key, lowerTier);
       }
@@ -89,7 +89,7 @@ final class MatchWindow {
     int[][] bounds = new int[parts.size()][];
     for (int i = 0; i < bounds.length; i++) {
       if (ends[i] > 0) {
-        bounds[i] = pivots.boundsOf(parts.get(i).segment());
+        bounds[i] = pivots.boundsOf(parts.get(i).live().segment());
       }
     }
     int low = 0;
@@ -97,12 +97,12 @@ final class MatchWindow {
     for (int step = 0; width() > FEW && high - low > 1; step++) {
       int pivot = step < INTERPOLATIONS ? interpolate(pivots, low, high) : (low + high) >>> 1;
       for (int i = 0; i < probes.length; i++) {
-        Matches part = parts.get(i);
+        KnownDocs part = parts.get(i);
         probes[i] =
             starts[i] == ends[i]
                 ? starts[i]
                 : part.knownBefore(
-                    pivots.bound(part.segment(), bounds[i], pivot), starts[i], ends[i]);
+                    pivots.bound(part.live().segment(), bounds[i], pivot), starts[i], ends[i]);
       }
       if (split()) {
         high = pivot;
@@ -128,7 +128,7 @@ final class MatchWindow {
       widest = ends[i] - starts[i] > ends[widest] - starts[widest] ? i : widest;
     }
     int middle = (starts[widest] + ends[widest] - 1) >>> 1;
-    Segment segment = parts.get(widest).segment();
+    Segment segment = parts.get(widest).live().segment();
     int doc = parts.get(widest).known(middle);
     int sum = 0;
     for (int i = 0; i < probes.length; i++) {
@@ -141,12 +141,12 @@ final class MatchWindow {
   }
 
   private int countBefore(int index, Segment other, int otherDoc) {
-    Matches part = parts.get(index);
+    KnownDocs part = parts.get(index);
     int low = starts[index];
     int high = ends[index];
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (Segment.compareRankOrder(part.segment(), part.known(middle), other, otherDoc) < 0) {
+      if (Segment.compareRankOrder(part.live().segment(), part.known(middle), other, otherDoc) < 0) {
         low = middle + 1;
       } else {
         high = middle;

@@ -1,5 +1,6 @@
 package tessera.index.search.collect;
 
+import tessera.index.search.plan.KnownDocs;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,46 @@ public final class RankOrder {
     window(parts, into.lacking(), into.isOrdered).addTo(into, key, lowerTier);
   }
 
+  /** The same, of docs that are all known, and are enough. */
+  void addKnown(List<? extends KnownDocs> parts, long key, boolean lowerTier, Window into) {
+    int[] counts = new int[parts.size()];
+    int pivot = pivotAfter(parts, into.lacking(), counts);
+    new MatchWindow(this, parts, into.lacking(), pivot, counts, into.isOrdered)
+        .addTo(into, key, lowerTier);
+  }
+
+  /**
+   * An early pivot before which so many of some docs lie. There are enough.
+   *
+   * @param counts is given how many of each part's do
+   */
+  int pivotAfter(List<? extends KnownDocs> parts, int wanted, int[] counts) {
+    KnownDocs widest = parts.getFirst();
+    long all = 0;
+    for (KnownDocs part : parts) {
+      widest = part.knownCount() > widest.knownCount() ? part : widest;
+      all += part.knownCount();
+    }
+    int doc = widest.known((int) ((wanted - 1L) * widest.knownCount() / all));
+    int pivot = pivots().pivotAt((doc + 1.0) / widest.live().segment().size());
+    for (int stride = 2; ; pivot = Math.min(pivots().top(), pivot + stride), stride *= 2) {
+      long found = 0;
+      for (int i = 0; i < counts.length; i++) {
+        KnownDocs part = parts.get(i);
+        counts[i] = part.knownBefore(bound(part.live().segment(), pivot), 0, part.knownCount());
+        found += counts[i];
+      }
+      if (found >= wanted) {
+        return pivot;
+      }
+    }
+  }
+
+  /** As {@link #bound(Segment, int)}, for so many pivots later. */
+  int bound(Segment segment, int pivot, int further) {
+    return bound(segment, Math.min(pivots().top(), pivot + further));
+  }
+
   /** For each part, its first doc after a place. */
   int[] startsAfter(List<Matches> parts, SearchAfter place) {
     int[] starts = new int[parts.size()];
@@ -185,7 +226,8 @@ public final class RankOrder {
     return found;
   }
 
-  private int bound(Segment segment, int pivot) {
+  /** How many docs of a segment lie before a pivot. */
+ int bound(Segment segment, int pivot) {
     return pivot == TOP
         ? segment.size()
         : pivots().bound(segment, pivots().boundsOf(segment), pivot);

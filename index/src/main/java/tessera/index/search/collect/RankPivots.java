@@ -89,16 +89,7 @@ final class RankPivots {
     return Math.min(top - 1, depth(pivot) > firstDocInSource ? pivot - 1 : pivot);
   }
 
-  /** A doc of a segment from which on all come after a hit in rank order, and few before it do. */
-  int endAfter(Hit hit, Segment segment) {
-    return hit.segment().equals(source)
-        ? bound(segment, boundsOf(segment), pivotAtDepth(hit.doc() + 1))
-        : firstAfter(
-            segment,
-            hit.rank(),
-            hit.id(),
-            (int) ((long) hit.doc() * segment.size() / hit.segment().size()));
-  }
+
 
   Segment source() {
     return source;

@@ -2,7 +2,7 @@ package tessera.index.search.collect;
 
 import java.util.List;
 import tessera.index.io.PrefetchBatch;
-import tessera.index.search.plan.Matches;
+import tessera.index.search.plan.KnownDocs;
 import tessera.index.segment.Segment;
 
 /**
@@ -50,7 +50,7 @@ final class RankedDocs {
   }
 
   /** Takes, from each part, the known matches from one index up to another. */
-  static RankedDocs of(List<Matches> parts, int[] starts, int[] ends, int taken, boolean inOrder) {
+  static RankedDocs of(List<? extends KnownDocs> parts, int[] starts, int[] ends, int taken, boolean inOrder) {
     int count = 0;
     for (int part = 0; part < ends.length; part++) {
       count += ends[part] - starts[part];
@@ -59,7 +59,7 @@ final class RankedDocs {
     int[] partOf = new int[count];
     int[] docs = new int[count];
     for (int part = 0, next = 0; part < ends.length; part++) {
-      segments[part] = parts.get(part).segment();
+      segments[part] = parts.get(part).live().segment();
       for (int i = starts[part]; i < ends[part]; i++, next++) {
         partOf[next] = part;
         docs[next] = parts.get(part).known(i);

@@ -45,9 +45,9 @@ public interface Census {
   /**
    * One whose listings can also be read, so that a {@link GroupCensus} can count their groups.
    *
-   * @param sets ever more of them, each in disjoint parts. The last has all.
+   * @param parts disjoint
    */
-  record Listed(Counter listings, List<Supplier<Stream<Matches>>> sets) implements Counter {
+  record Listed(Counter listings, Supplier<Stream<Matches>> parts) implements Counter {
     @Override
     public long count(int enough) {
       return listings.count(enough);

@@ -4,6 +4,7 @@ import static tessera.index.search.fuzzy.Grade.MISSING_WORD;
 import static tessera.index.search.fuzzy.Grade.OUTSIDE_HEADLINE;
 import static tessera.index.search.fuzzy.Grade.TYPO;
 
+import tessera.index.search.plan.DocBatch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.PrefetchBatch;
@@ -63,7 +64,47 @@ record Grader(SegmentTerms terms, UnionScratch scratch) {
         marks.clear();
       }
     }
-    return finish(docs, grades, kept, worst);
+    kept = finish(docs, grades, kept, Math.max(worst, Grade.IN_HEADLINE));
+    if (terms.mayLackAllTelling(worst)) {
+      kept = keepTelling(docs, grades, kept);
+    }
+    if (terms.hasWholeWords()) {
+      findWhole(docs, grades, kept);
+    }
+    return worst == Grade.WHOLE ? DocBatch.keepScoring(docs, grades, kept, worst, worst) : kept;
+  }
+
+  /** Words that only link others make no match by themselves. */
+  private int keepTelling(int[] docs, int[] grades, int count) {
+    int[] passed = scratch.regraded;
+    System.arraycopy(docs, 0, passed, 0, count);
+    passed[terms.anyTelling().keep(passed, count)] = -1;
+    int kept = 0;
+    for (int i = 0, next = 0; i < count; i++) {
+      int passes = docs[i] == passed[next] ? 1 : 0;
+      docs[kept] = docs[i];
+      grades[kept] = grades[i];
+      kept += passes | ((grades[i] - MISSING_WORD) >>> SIGN_SHIFT);
+      next += passes;
+    }
+    return kept;
+  }
+
+  private void findWhole(int[] docs, int[] grades, int count) {
+    int[] passed = scratch.regraded;
+    int whole = 0;
+    for (int i = 0; i < count; i++) {
+      passed[whole] = docs[i];
+      whole += (grades[i] - 1) >>> SIGN_SHIFT;
+    }
+    for (int word = 0; whole > 0 && word < terms.wholeWords().size(); word++) {
+      whole = terms.wholeWords().get(word).keepHeadline(passed, whole);
+    }
+    for (int i = 0, next = 0; next < whole; i++) {
+      int passes = docs[i] == passed[next] ? 1 : 0;
+      grades[i] -= passes;
+      next += passes;
+    }
   }
 
   private void loadEnds(int[] words, boolean isLoose, int first, int last) {

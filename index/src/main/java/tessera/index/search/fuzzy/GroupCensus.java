@@ -46,14 +46,9 @@ public final class GroupCensus implements Census {
     }
 
     public GroupCount tally(int enough) {
-      GroupCount count = null;
-      for (Supplier<Stream<Matches>> set : listings.sets()) {
-        count = new GroupCount(field, enough, (long) LISTINGS_PER_GROUP * enough, batch);
-        if (set.get().anyMatch(count::add)) {
-          break;
-        }
-      }
-      return Objects.requireNonNull(count);
+      GroupCount count = new GroupCount(field, enough, (long) LISTINGS_PER_GROUP * enough, batch);
+      var _ = listings.parts().get().anyMatch(count::add);
+      return count;
     }
   }
 

@@ -52,7 +52,7 @@ record HolderCounter(IndexView view, Query query, DocBatch batch, SearchContext 
                             holders.apply(index),
                             isConfined(inHeadline),
                             view.segments().get(index)));
-    return new Census.Listed(enough -> count(holders, inHeadline, enough), List.of(parts));
+    return new Census.Listed(enough -> count(holders, inHeadline, enough), parts);
   }
 
   private boolean isConfined(boolean inHeadline) {

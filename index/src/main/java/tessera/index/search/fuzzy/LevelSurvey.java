@@ -9,7 +9,7 @@ import tessera.index.search.request.MatchOptions;
 import tessera.index.segment.LiveSegment;
 
 /**
- * What the {@link Levels} of one search's segments share. From the docs read so far it guesses how
+ * What the {@link SegmentMatcher}s of one search's segments share. From the docs read so far it guesses how
  * many words will be given up. A wrong guess costs time, and changes no answer.
  */
 final class LevelSurvey {
@@ -30,6 +30,16 @@ final class LevelSurvey {
   /** A search box seldom shows many hits, or counts them. */
   private static final int LESS_FOR_A_KEYSTROKE = 16;
 
+  /** See {@link #nearNumber}. */
+  static final long UNNUMBERED = -1;
+
+  private static final long WITHOUT_INEXACT = -2;
+
+  /** No match that is sought has a better one. */
+  final int leastGrade;
+
+  final List<WordForms> wholeWords;
+  final boolean isKeystroke;
   private final SoughtTerms terms;
   private final List<QueryTerm> words;
 
@@ -40,17 +50,22 @@ final class LevelSurvey {
   private final int keptOfLarge;
   private final long docCount;
 
-  // By the number of a level, plus one.
+  // By level.
   private final long[] found;
   private final long[] read;
 
   // Each is made on first use, unless its key is too long.
-  private @Nullable Shelf exactShelf;
-  private @Nullable Shelf nearShelf;
-  private boolean hasExactShelf;
-  private boolean hasNearShelf;
+  private @Nullable Shelf shelf;
+ private boolean hasShelf;
+ private long nearNumber;
 
-  LevelSurvey(SoughtTerms terms, List<QueryTerm> words, MatchOptions options) {
+  /**
+   * @param isLiteral whether only the near matches are sought
+   */
+  LevelSurvey(SoughtTerms terms, List<QueryTerm> words, List<WordForms> wholeWords, MatchOptions options, boolean isLiteral) {
+    this.wholeWords = wholeWords;
+    leastGrade = isLiteral ? Grade.NEAR : wholeWords.isEmpty() ? Grade.IN_HEADLINE : Grade.WHOLE;
+    isKeystroke = options.prefix();
     this.terms = terms;
     this.words = words;
     int wordCount = words.size();
@@ -63,33 +78,60 @@ final class LevelSurvey {
       docs += live.segment().size();
     }
     docCount = docs;
-    found = new long[wordCount + 1];
-    read = new long[wordCount + 1];
+    found = new long[1 + Math.clamp(wordCount, 1, MatchOptions.MAX_NEAR_WORDS + 1)];
+ read = new long[found.length];
   }
 
-  /** That of the exact level in the cache. Null if it is not to be kept. */
-  @Nullable Shelf exactShelf() {
-    exactShelf = hasExactShelf ? exactShelf : shelfOf(MatchKey.Kind.EXACT_LEVEL);
-    hasExactShelf = true;
-    return exactShelf;
+  int levelCount() {
+    return found.length;
   }
 
-  /** That of the other levels, once it is decided which typos count. */
-  @Nullable Shelf nearShelf() {
-    nearShelf = hasNearShelf ? nearShelf : shelfOf(MatchKey.Kind.NEAR_LEVELS);
-    hasNearShelf = true;
-    return nearShelf;
+  /** The search's place in the cache. Null if it is not to be kept. */
+  @Nullable Shelf shelf() {
+    if (!hasShelf) {
+      MatchKey.Builder spelling = MatchKey.of(MatchKey.Kind.MATCHES).add(leastGrade).add(words.size());
+      for (QueryTerm word : words) {
+        spelling.add(word.exact.key()).add(word.letters()).add(word.isTelling);
+      }
+      wholeWords.forEach(word -> spelling.add(word.key()));
+      MatchKey key = spelling.build();
+ shelf = key == null ? null : MatchCache.ofQueries(terms.view).shelf(key, terms.view.segments());
+      hasShelf = true;
+    }
+    return shelf;
+  }
+
+  /**
+   * Tells this search's typos and guesses from all others, once it is decided which count. It is
+   * never 0, and {@link #UNNUMBERED} if they are too many.
+   */
+  long nearNumber() {
+    if (nearNumber == 0 && words.stream().noneMatch(QueryTerm::hasInexact)) {
+      nearNumber = WITHOUT_INEXACT;
+    } else if (nearNumber == 0) {
+      MatchKey.Builder spelling = MatchKey.of(MatchKey.Kind.INEXACT_FORMS);
+      words.forEach(word -> word.spellInexact(spelling, words));
+      MatchKey key = spelling.build();
+      Shelf own = shelf();
+      // Numbers mean nothing in the cache that replaces this one.
+      nearNumber = own == null || key == null ? UNNUMBERED : own.cache().shelf(key, List.of()).key().number();
+    }
+    return nearNumber;
   }
 
   /** Hears how many of some more docs are of a level. */
   void add(int level, int matches, int docs) {
-    found[level + 1] += matches;
-    read[level + 1] += docs;
+    found[level] += matches;
+ read[level] += docs;
   }
 
-  /** A guess at the share of all docs that are of a level, or 0 if none has been read for it. */
-  double shareOf(int level) {
-    return read[level + 1] == 0 ? 0 : (found[level + 1] + 0.5) / (double) read[level + 1];
+  /** A guess at the share of all docs that are of a level or better, or 0 if none has been read. */
+  double shareUpTo(int level) {
+    double share = 0;
+    for (int each = 0; each <= level; each++) {
+      share += read[each] == 0 ? 0 : (found[each] + 0.5) / (double) read[each];
+    }
+    return share;
   }
 
   /** Whether a segment that has kept so many matches of a level should look for more. */
@@ -111,20 +153,10 @@ final class LevelSurvey {
     return Long.highestOneBit(Math.max(MIN_DOCS_TO_READ, docs));
   }
 
-  private long expected(int level) {
-    long matches = found[level + 1];
-    return matches < MIN_SAMPLE ? matches : matches * docCount / read[level + 1];
+  private long expected(int missing) {
+ long matches = found[missing + 1];
+    return matches < MIN_SAMPLE ? matches : matches * docCount / Math.max(1, read[missing + 1]);
   }
 
-  private @Nullable Shelf shelfOf(MatchKey.Kind kind) {
-    MatchKey.Builder spelling = MatchKey.of(kind);
-    for (QueryTerm word : words) {
-      spelling.add(word.exact.key());
-      if (kind == MatchKey.Kind.NEAR_LEVELS) {
-        word.spellInexact(spelling, words);
-      }
-    }
-    MatchKey key = spelling.build();
-    return key == null ? null : MatchCache.ofQueries(terms.view).shelf(key, terms.view.segments());
-  }
+
 }

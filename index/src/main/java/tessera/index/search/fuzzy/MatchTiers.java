@@ -1,5 +1,6 @@
 package tessera.index.search.fuzzy;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,9 +23,9 @@ import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 
 /**
- * All the matches of a query, in disjoint parts: the <i>exact</i> ones, which have every word
- * without a typo, and the <i>near</i> ones. Those are not looked for until they are asked for, and
- * a search that the exact ones settle never asks.
+ * All the matches of a query, with a part for each segment. The <i>exact</i> ones have every word
+ * without a typo. The <i>near</i> ones are not looked for until they are asked for, and a search that
+ * the exact ones settle never asks. The exact matches of a literal query are parts of their own.
  *
  * <p>Whether typos count, and how many words a match may lack, is decided by the words alone, among
  * all the listings. Were it decided among those that pass the filters, a further filter could bring
@@ -37,29 +38,65 @@ public final class MatchTiers {
    */
   static final int ENOUGH = 10;
 
-  /** Matches that all lack so many words, and of which none has a lesser grade than this. */
-  public record Near(Matches matches, SegmentTerms wording, int missing, int leastGrade) {}
+  /** The matches down to the worst grade of one level. Each segment's are planned on first use. */
+  private final class Tier {
+    final int worst;
+    private final @Nullable GradedMatches[] parts;
+    private int planned;
+
+    /** There are at least so many, and just so many if that is all. */
+    long count;
+
+    boolean isAll;
+
+    Tier(int worst) {
+      this.worst = worst;
+      parts = new GradedMatches[view.segments().size()];
+    }
+
+    /** Null if the segment at an index has none. */
+    @Nullable GradedMatches part(int index) {
+      for (; planned <= index; planned++) {
+        context.check();
+        parts[planned] = plan(planned, worst);
+      }
+      return parts[index];
+    }
+
+    List<GradedMatches> parts() {
+      List<GradedMatches> all = new ArrayList<>(parts.length);
+      for (int index = 0; index < parts.length; index++) {
+        GradedMatches part = part(index);
+        if (part != null && !part.matches.isKnownEmpty()) {
+          all.add(part);
+        }
+      }
+      return all;
+    }
+  }
 
   private final IndexView view;
   private final Query query;
   private final DocBatch batch;
   private final SearchContext context;
   private final QueryExpansion queryExpansion;
-  private final List<Matches> exact;
+  /** Those of a literal query, once they are planned. */
+ private @Nullable List<Matches> plain;
 
-  /** The near matches that have been planned, by how many words they lack. */
-  private final List<List<Near>> levels = new ArrayList<>(0);
+  /** By level. */
+  private final List<@Nullable Tier> tiers = new ArrayList<>(2);
 
-  private @Nullable List<Near> near;
-  private boolean fellBack;
+  /** The worst grade of a match, or {@link Grade#ANY} until that is decided. */
+ private int worst = Grade.ANY;
+
+ private @Nullable Boolean fellBack;
 
   /** Shared by the matches under other filters. Null if the query names no further listing. */
   private @Nullable AlsoMatches named;
 
   private @Nullable List<Matches> also;
 
-  /** There are at least so many exact matches. */
-  private long exactCount;
+  
 
   /** How many words a match may lack, or -1 until that is decided. */
   private int givenUp = -1;
@@ -71,8 +108,6 @@ public final class MatchTiers {
   private MatchTiers requested = this;
 
   /**
-   * Plans the exact matches.
-   *
    * @param ofCursor a later page's cursor may have kept the synonyms of earlier rules
    */
   public static MatchTiers of(
@@ -101,21 +136,6 @@ public final class MatchTiers {
     this.queryExpansion = queryExpansion;
     this.batch = batch;
     this.context = context;
-    exact = new ArrayList<>(view.segments().size());
-    if (queryExpansion.isLiteral()) {
-      for (Plan plan : Planner.plans(view, query, batch, context)) {
-        exact.add(new Matches(plan, context));
-      }
-      return;
-    }
-    for (SegmentTerms terms : queryExpansion.segments()) {
-      context.check();
-      Requirement requirement = terms.allExactly();
-      Matches matches = requirement == null ? null : matches(terms, requirement);
-      if (matches != null) {
-        exact.add(matches);
-      }
-    }
   }
 
   /** The matches of the same words under other filters. */
@@ -135,27 +155,45 @@ public final class MatchTiers {
 
   /** Whether the matches are just those of {@link Planner#plans}. */
   public boolean isLiteral() {
-    return named == null && queryExpansion.isLiteral() && near().isEmpty();
+    return named == null && hasPlainWords() && graded().isEmpty();
+  }
+
+  /** Whether the exact matches are those of {@link Planner#plans}, which have no grades. */
+  public boolean hasPlainWords() {
+    return queryExpansion.isLiteral();
   }
 
   public List<Matches> exact() {
-    exact.removeIf(Matches::isKnownEmpty);
-    return exact;
-  }
-
-  /** Null if the query has no whole words, or no exact match. */
-  public @Nullable WholeMatches whole() {
-    return query.parsed().wholeWords().isEmpty() || exact().isEmpty()
-        ? null
-        : new WholeMatches(view, queryExpansion.wholeWords(), exact(), this::narrowed, batch);
-  }
-
-  /** Those that lack fewer words come first. */
-  public List<Near> near() {
-    if (near == null) {
-      near = query.words().isEmpty() ? List.of() : findNear();
+    if (!hasPlainWords()) {
+      return matchesOf(gradedExact());
     }
-    return near;
+    if (plain == null) {
+      plain = new ArrayList<>(view.segments().size());
+      for (Plan plan : Planner.plans(view, query, batch, context)) {
+        plain.add(new Matches(plan, context));
+      }
+    }
+    plain.removeIf(Matches::isKnownEmpty);
+    return plain;
+  }
+
+  /** For a query without {@linkplain #hasPlainWords plain words}. */
+  public List<GradedMatches> gradedExact() {
+    return tier(Grade.EXACT).parts();
+  }
+
+  /** Whether {@link #graded} has all the matches by words, and takes no further decision. */
+  public boolean areAllGraded() {
+    return worst != Grade.ANY && !hasPlainWords();
+  }
+
+  public boolean mayHaveNear() {
+    return worst() > Grade.EXACT;
+  }
+
+  /** All the matches by words, but for the exact ones of plain words. */
+  public List<GradedMatches> graded() {
+    return hasPlainWords() && !mayHaveNear() ? List.of() : tier(worst()).parts();
   }
 
   /** Those that match only because the query names them. */
@@ -173,11 +211,13 @@ public final class MatchTiers {
   }
 
   private List<Matches> byWords() {
-    if (near().isEmpty()) {
+    if (hasPlainWords() && !mayHaveNear()) {
       return exact();
     }
-    List<Matches> all = new ArrayList<>(exact());
-    all.addAll(matchesOf(near()));
+    List<Matches> all = matchesOf(graded());
+    if (hasPlainWords()) {
+      all.addAll(0, exact());
+    }
     return all;
   }
 
@@ -188,14 +228,19 @@ public final class MatchTiers {
   }
 
   private long countByWords(long budget) {
-    long count = count(exact, budget);
-    exactCount = Math.max(exactCount, count);
-    if (count > budget || near().isEmpty()) {
+    if (areAllGraded()) {
+      return count(matchesOf(graded()), budget);
+    }
+    long count = count(exact(), budget);
+    Tier exact = tier(Grade.EXACT);
+    exact.count = Math.max(exact.count, count);
+    if (count > budget || !mayHaveNear()) {
       return count;
     }
-    List<Matches> parts = matchesOf(near());
-    sweep(parts, budget - count);
-    return count + count(parts, budget - count);
+    long apart = hasPlainWords() ? count : 0;
+    List<Matches> parts = matchesOf(graded());
+    sweep(parts, budget - apart);
+    return apart + count(parts, budget - apart);
   }
 
   /**
@@ -220,7 +265,14 @@ public final class MatchTiers {
 
   /** Whether some match lacks a word. */
   public boolean fellBack() {
-    return mayLackWords() && !near().isEmpty() && fellBack;
+    if (fellBack == null) {
+      List<GradedMatches> parts = mayLackWords() ? graded() : List.of();
+      parts.forEach(GradedMatches::start);
+      fellBack =
+          parts.stream().anyMatch(part -> part.anyLacksWord(true))
+              || parts.stream().anyMatch(part -> part.anyLacksWord(false));
+    }
+    return fellBack;
   }
 
   /** Those that count on this page, or may on a later one. */
@@ -240,20 +292,15 @@ public final class MatchTiers {
   /** Whether so many of the listings that decide have every word exactly. */
   boolean areMatchedExactly(int atLeast) {
     return hasAtLeast(
-        new Census.Question(Census.Kind.EXACT_MATCHES, subject(0), atLeast),
-        MatchTiers::countExact,
-        matches -> matches.partsLacking(-1));
+        new Census.Question(Census.Kind.EXACT_MATCHES, subject(0), atLeast), Grade.EXACT);
   }
 
-  private List<Near> findNear() {
-    List<Near> found = new ArrayList<>(level(0));
-    for (int missing = 1; missing <= givenUp(); missing++) {
-      List<Near> level = level(missing);
-      fellBack = fellBack || count(matchesOf(level), 0) > 0;
-      level.removeIf(part -> part.matches().isKnownEmpty());
-      found.addAll(level);
+  private int worst() {
+    if (worst == Grade.ANY) {
+      boolean isWide = !query.words().isEmpty() && widen();
+      worst = isWide || givenUp() > 0 ? Grade.worstLacking(givenUp()) : Grade.EXACT;
     }
-    return found;
+    return worst;
   }
 
   private boolean widen() {
@@ -261,7 +308,7 @@ public final class MatchTiers {
   }
 
   private boolean hasCountedExactMatch() {
-    return exactCount > 0 || (requested.deciding != null && requested.deciding.exactCount > 0);
+    return tier(Grade.EXACT).count > 0 || requested.deciding().tier(Grade.EXACT).count > 0;
   }
 
   private int givenUp() {
@@ -290,36 +337,25 @@ public final class MatchTiers {
   private boolean areMatchedLacking(int missing, int atLeast) {
     return hasAtLeast(
         new Census.Question(Census.Kind.NEAR_MATCHES, subject(missing), atLeast),
-        (matches, enough) -> matches.countLacking(missing, enough),
-        matches -> matches.partsLacking(missing));
+        missing > 0 || widen() ? Grade.worstLacking(missing) : Grade.EXACT);
   }
 
-  /**
-   * Counts among the matches that decide. A search that has enough under its filters has enough
-   * without, so it never plans those.
-   */
-  private boolean hasAtLeast(
-      Census.Question question,
-      ToLongBiFunction<MatchTiers, Integer> counter,
-      Function<MatchTiers, Stream<Matches>> parts) {
-    Census.Counter own =
-        enough -> {
-          long count = counter.applyAsLong(this, enough);
-          return count >= enough || requested.deciding().equals(this)
-              ? count
-              : counter.applyAsLong(requested.deciding(), enough);
-        };
+  /** Counts among the matches that decide, down to the worst grade of a level. */
+  private boolean hasAtLeast(Census.Question question, int worstCounted) {
+    MatchTiers all = requested.deciding();
     Census.Listed listed =
-        new Census.Listed(
-            own, List.of(() -> parts.apply(this), () -> parts.apply(requested.deciding())));
+        new Census.Listed(enough -> all.countDownTo(worstCounted, enough), () -> all.partsDownTo(worstCounted));
     return queryExpansion.census().hasAtLeast(question, listed);
   }
 
-  /** With -1, the exact matches. A level is planned only once the stream comes to it. */
-  private Stream<Matches> partsLacking(int mostMissing) {
-    return IntStream.rangeClosed(-1, mostMissing)
-        .boxed()
-        .flatMap(missing -> (missing < 0 ? exact() : matchesOf(level(missing))).stream());
+  /** A segment is planned only once the stream comes to it. A literal query asks only for exact ones. */
+  private Stream<Matches> partsDownTo(int worstCounted) {
+    return hasPlainWords()
+        ? exact().stream()
+        : IntStream.range(0, view.segments().size())
+            .mapToObj(tier(worstCounted)::part)
+            .filter(Objects::nonNull)
+            .map(part -> part.matches);
   }
 
   /** Where filters count, a facet that drops one has questions of its own. */
@@ -340,61 +376,75 @@ public final class MatchTiers {
     return deciding;
   }
 
-  private long countExact(int enough) {
-    if (exactCount < enough) {
-      exactCount = count(exact, enough - 1);
+  private long countDownTo(int worstCounted, int enough) {
+    Tier tier = tier(worstCounted);
+    if (tier.count < enough && !tier.isAll) {
+      tier.count = hasPlainWords() ? count(exact(), enough - 1L) : countGraded(tier, enough);
+      tier.isAll = tier.count < enough;
     }
-    return exactCount;
+    return tier.count;
   }
 
-  private long countLacking(int mostMissing, int enough) {
-    long count = countExact(enough);
-    for (int missing = 0; missing <= mostMissing && count < enough; missing++) {
-      count += count(matchesOf(level(missing)), enough - 1 - count);
+  /** Without filters it needs no plans. */
+  private long countGraded(Tier tier, int enough) {
+    boolean isFiltered = !query.filter().isEmpty() || !query.exclude().isEmpty();
+    long count = 0;
+    for (int index = 0; index < view.segments().size() && count < enough; index++) {
+      if (isFiltered) {
+        GradedMatches part = tier.part(index);
+        count += part == null ? 0 : part.matches.count(enough - 1 - count, batch);
+      } else {
+        context.check();
+        SegmentMatcher matcher = queryExpansion.segments().get(index).matcher(tier.worst);
+        count += matcher == null ? 0 : matcher.countLive(tier.worst, (int) (enough - count));
+      }
     }
     return count;
   }
 
-  private List<Near> level(int missing) {
-    while (levels.size() <= missing) {
-      levels.add(widen() || !levels.isEmpty() ? lacking(levels.size()) : List.of());
+  private Tier tier(int worstGrade) {
+    int level = Grade.levelOf(worstGrade);
+    while (tiers.size() <= level) {
+      tiers.add(null);
     }
-    return levels.get(missing);
+    Tier tier = tiers.get(level);
+    if (tier == null) {
+      tier = new Tier(worstGrade);
+      tiers.set(level, tier);
+    }
+    return tier;
   }
 
-  private List<Near> lacking(int missing) {
-    List<Near> level = new ArrayList<>();
-    for (SegmentTerms terms : queryExpansion.segments()) {
-      context.check();
-      terms.near(
-          missing,
-          (requirement, leastGrade) -> {
-            Matches matches = matches(terms, requirement);
-            if (matches != null) {
-              level.add(new Near(matches, terms, missing, leastGrade));
-            }
-          });
-    }
-    return level;
-  }
-
-  private @Nullable Matches narrowed(int segment, Requirement further) {
-    SegmentTerms terms = queryExpansion.segments().get(segment);
-    Requirement exactly = terms.allExactly();
-    if (exactly == null) {
+  private @Nullable GradedMatches plan(int index, int worstGrade) {
+    SegmentTerms terms = queryExpansion.segments().get(index);
+    SegmentMatcher matcher = terms.matcher(worstGrade);
+    if (matcher == null || matcher.hasNone(worstGrade)) {
       return null;
     }
-    List<WordClause> words = new ArrayList<>(further.words());
-    words.addAll(exactly.words());
-    return matches(terms, new Requirement(words, further.filters()));
-  }
-
-  private @Nullable Matches matches(SegmentTerms terms, Requirement requirement) {
+    boolean areExact = matcher.areExact(worstGrade);
+    int own = areExact ? Grade.EXACT : worstGrade;
+    Tier exact = tier(Grade.EXACT);
+    if (own != worstGrade && index < exact.planned) {
+      return exact.part(index);
+    }
+    List<WordClause> words = areExact && !matcher.hasAll(own) ? terms.plainWords(matcher.isRecalled()) : List.of();
+    GradedClause clause = words.isEmpty() ? new GradedClause(matcher, own, batch.aside()) : null;
+    Requirement requirement = new Requirement(clause == null ? words : List.of(clause), List.of());
     Plan plan =
         Planner.plan(
             view, terms.live, query, requirement, queryExpansion.keywordLists, batch, context);
-    return plan == null ? null : new Matches(plan, context);
+    return plan == null ? null : new GradedMatches(new Matches(plan, context), matcher, clause, own, batch);
   }
+
+
+
+
+
+
+
+
+
+
 
   /** The parts share one budget, so those after the one that exhausts it are not read. */
   private long count(List<Matches> parts, long budget) {
@@ -417,7 +467,9 @@ public final class MatchTiers {
     batch.sweep().advance(parts, ends, enough, enough);
   }
 
-  private static List<Matches> matchesOf(List<Near> parts) {
-    return parts.stream().map(Near::matches).toList();
+  private static List<Matches> matchesOf(List<GradedMatches> parts) {
+    List<Matches> all = new ArrayList<>(parts.size());
+    parts.forEach(part -> all.add(part.matches));
+    return all;
   }
 }

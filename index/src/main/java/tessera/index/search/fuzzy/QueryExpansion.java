@@ -108,7 +108,7 @@ final class QueryExpansion {
         || (terms.searched.areAll()
             && !matchOptions.prefix()
             && !matchOptions.admitsNear()
-            && query.alternatives().isEmpty()
+            && query.alternatives().isEmpty() && query.wholeWords().isEmpty()
             && !hasSynonyms
             && named.isEmpty());
   }
@@ -122,7 +122,7 @@ final class QueryExpansion {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
 
-      LevelSurvey survey = new LevelSurvey(terms, distinct, matchOptions);
+      LevelSurvey survey = new LevelSurvey(terms, distinct, wholeWords(), matchOptions, isLiteral());
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }
@@ -143,7 +143,7 @@ final class QueryExpansion {
    * The ways to have each of the query's {@linkplain ParsedQuery#wholeWords whole words}. Analysis
    * 2 has only the word itself, since nodes of an earlier release may share its snapshots.
    */
-  List<WordForms> wholeWords() {
+  private List<WordForms> wholeWords() {
     List<WordForms> all = new ArrayList<>(query.wholeWords().size());
     for (Alternative whole : query.wholeWords()) {
       WordForms forms = new WordForms(terms);

@@ -92,6 +92,11 @@ final class QueryTerm {
     return SoughtTerms.includes(settledExact().segments, index);
   }
 
+  /** Whether anything but its exact forms counts. */
+  boolean hasInexact() {
+    return standIn != null || nearStarts != null || mayHaveTypos || !guessed.isEmpty();
+  }
+
   /** False if {@link #addInexact} would add nothing. */
   boolean mayBeInexactlyIn(int index) {
     return standIn != null

@@ -67,9 +67,19 @@ public final class QueryTerms {
     return words.size();
   }
 
-  /** Whether typos count in this search, and with them a listing's headline has every word. */
-  public boolean areLooselyInHeadline(Segment segment, int doc) {
-    return loose && segments.get(indexOf(segment)).hasAllLooselyInHeadline(doc);
+  /** Whether typos or guesses count in this search. */
+  public boolean areLoose() {
+    return loose;
+  }
+
+  /** Whether they do, and a segment may have some. */
+  public boolean mayBeLooseIn(Segment segment) {
+    return loose && segments.get(indexOf(segment)).mayHaveInexact();
+  }
+
+  /** Keeps those of its ascending docs whose headline has every word with those. */
+  public int keepLooselyInHeadline(Segment segment, int[] docs, int count) {
+    return segments.get(indexOf(segment)).keepLooselyInHeadline(docs, count);
   }
 
   /** All that {@link #formsAmong} may find. */

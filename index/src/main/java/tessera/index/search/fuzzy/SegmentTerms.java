@@ -4,6 +4,7 @@ import static tessera.index.search.fuzzy.Grade.MISSING_WORD;
 import static tessera.index.search.fuzzy.Grade.OUTSIDE_HEADLINE;
 import static tessera.index.search.fuzzy.Grade.TYPO;
 
+import tessera.index.search.plan.WordClause;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +16,6 @@ import tessera.index.postings.Postings;
 import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
-import tessera.index.search.plan.MatchCache;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Requirement;
@@ -26,7 +26,7 @@ import tessera.index.segment.LiveSegment;
  * The sought words in one segment: who has each, and how near a listing comes to having them all.
  * Each word is looked up when first needed.
  */
-public final class SegmentTerms {
+final class SegmentTerms {
 
   private static final int WORDS_PER_YIELD_POINT = 16;
 
@@ -46,7 +46,9 @@ public final class SegmentTerms {
   private @Nullable UnionPostings anyInexact;
   private int @Nullable [] presentPlaces;
   private int @Nullable [] exactPlaces;
-  private @Nullable Levels levels;
+  private @Nullable UnionPostings anyTelling;
+  private @Nullable List<UnionPostings> whole;
+  private @Nullable SegmentMatcher matcher;
 
   SegmentTerms(
       LiveSegment live,
@@ -71,36 +73,91 @@ public final class SegmentTerms {
     allLetters = letters;
   }
 
-  /** Every word, with no typo; null if a word is not here. An unfinished word comes last. */
-  @Nullable Requirement allExactly() {
-    if (countOfAbsent(false, 0) > 0) {
+  /**
+   * Ready for the matches down to the worst grade of a level. Null if the terms alone show that
+   * there are none. It may overwrite the batch.
+   */
+  @Nullable SegmentMatcher matcher(int worst) {
+    int missing = Grade.wordsMissing(worst);
+    if (countOfAbsent(worst > Grade.EXACT, missing) > missing
+        || (survey.leastGrade > Grade.EXACT && !mayHaveInexact())) {
       return null;
     }
-    boolean isKept = words.size() > 1 && MatchCache.serves(live.segment());
-    if (!isKept || !levels().exact().isRecalled()) {
-      List<UnionPostings> all = new ArrayList<>(words.size());
-      boolean arePlain = true;
-      boolean areDense = true;
-      for (int word = 0; word < words.size(); word++) {
-        if (exact(word).isEmpty()) {
-          return null;
-        }
-        all.add(exact(word));
-        Postings list = exact(word).asWord();
-        arePlain &= list != null;
-        areDense &= list != null && list.isDense();
+    if (matcher == null) {
+      matcher = new SegmentMatcher(this, survey, batch, context);
+    }
+    matcher.prepare(worst);
+    return matcher;
+  }
+
+  /**
+   * The words' own lists, if a plan of those finds the exact matches sooner than grading does, and
+   * otherwise none. One list needs no sieve, and bitmaps are read with the filters.
+   */
+  List<WordClause> plainWords(boolean isRecalled) {
+    if (words.size() == 1) {
+      return survey.isKeystroke ? List.of() : List.of(exact(0));
+    }
+    List<WordClause> all = new ArrayList<>(0);
+    for (int word = 0; word < words.size() && !isRecalled; word++) {
+      Postings list = exact(word).asWord();
+      if (list == null || !list.isDense()) {
+        return List.of();
       }
-      // One word usually has matches, and the page then needs few of the small segments.
-      if (all.size() > 1 && !hasLead(all)) {
-        return null;
-      }
-      // A plan of plain lists grades nothing, but only a level can be recalled.
-      if (all.size() == 1 || (arePlain && (!isKept || areDense))) {
-        return new Requirement(List.copyOf(all), List.of());
+      all.add(exact(word));
+    }
+    return all;
+  }
+
+  /** False if the lists show that none is of a level or a better one. It takes that level's worst. */
+  boolean mayHaveEnough(int worst) {
+    if (worst > Grade.EXACT) {
+      return presentPlaces().length >= words.size() - Grade.wordsMissing(worst);
+    }
+    for (int word = 0; word < words.size(); word++) {
+      if (exact(word).isEmpty()) {
+        return false;
       }
     }
-    Level level = levels().exact();
-    return level.size() == 0 ? null : new Requirement(List.of(level), List.of());
+    // One word usually has matches, and the page then needs few of the small segments.
+    if (words.size() == 1) {
+      return true;
+    }
+    // Finding the lists of the word that would be read first often saves making a plan.
+    UnionPostings lead = exact(exactPlaces()[0]);
+    lead.gauge();
+    return !lead.isEmpty();
+  }
+
+  /** False if none is of {@link Grade#IN_HEADLINE}, or of {@link Grade#WHOLE} if that is given. */
+  boolean mayHaveAllInHeadline(int grade) {
+    if (grade == Grade.WHOLE && !wholeWords().stream().allMatch(UnionPostings::mayHaveHeadline)) {
+      return false;
+    }
+    for (int word = 0; word < words.size(); word++) {
+      if (!exact(word).mayHaveHeadline()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  int sizeOfRarest() {
+    return exactPlaces().length == 0 ? 0 : exact(exactPlaces()[0]).size();
+  }
+
+  boolean hasWholeWords() {
+    return !survey.wholeWords.isEmpty();
+  }
+
+  List<UnionPostings> wholeWords() {
+    if (whole == null) {
+      whole = new ArrayList<>(survey.wholeWords.size());
+      for (WordForms word : survey.wholeWords) {
+        whole.add(word.holdersIn(index, batch));
+      }
+    }
+    return whole;
   }
 
   /** Whether one listing has a word. */
@@ -110,36 +167,16 @@ public final class SegmentTerms {
     return !holders.isEmpty() && holders.keep(batch.docs, 1) == 1;
   }
 
-  /** Whether one listing's headline has every word, perhaps with typos. */
-  boolean hasAllLooselyInHeadline(int doc) {
-    for (int word = 0; word < words.size(); word++) {
-      UnionPostings holders = loose(word);
-      batch.docs[0] = doc;
-      if (holders.keepHeadline(batch.docs, 1) == 0) {
-        return false;
-      }
+  /** Keeps those of some ascending docs whose headline has every word, perhaps with typos. */
+  int keepLooselyInHeadline(int[] docs, int count) {
+    int kept = count;
+    for (int word = 0; word < words.size() && kept > 0; word++) {
+      kept = loose(word).keepHeadline(docs, kept);
     }
-    return true;
+    return kept;
   }
 
-  /**
-   * Gives a demand, with the least grade that meets it, for any listings that lack just so many
-   * words. With none lacking, those that {@link #allExactly} finds are left out.
-   */
-  void near(int missing, BiConsumer<Requirement, Integer> requirements) {
-    if (countOfAbsent(true, missing) > missing || (missing == 0 && !mayHaveNearWithAll())) {
-      return;
-    }
-    Level level = levels().near(missing);
-    if (level.size() == 0) {
-      return;
-    }
-    List<Clause> clauses =
-        mayLackAllTelling(missing) ? List.of(level, anyTelling()) : List.of(level);
-    if (clauses.getLast().size() > 0) {
-      requirements.accept(new Requirement(List.of(), List.of(), clauses), leastGrade(level));
-    }
-  }
+
 
   /** How many words no listing here has, by their terms alone; or any number past the most. */
   private int countOfAbsent(boolean loosely, int most) {
@@ -154,32 +191,26 @@ public final class SegmentTerms {
     return absent;
   }
 
-  private boolean mayHaveNearWithAll() {
-    int word = 0;
-    while (word < words.size() && !words.get(word).mayBeInexactlyIn(index)) {
-      word++;
+  /** False if no word has a typo or a guess here, by their terms alone. */
+  boolean mayHaveInexact() {
+    for (int word = 0; word < words.size(); word++) {
+      if (words.get(word).mayBeInexactlyIn(index)) {
+        return true;
+      }
     }
-    if (word == words.size()) {
-      return false;
-    }
-    if (!MatchCache.serves(live.segment())) {
-      return mayHaveInexact() && mayHaveAll();
-    }
-    Level level = levels().known(0);
-    if (level.isOpen() && !level.isRecalled() && !(mayHaveInexact() && mayHaveAll())) {
-      levels().close(level);
-    }
-    return true;
+    return false;
   }
 
-  private int leastGrade(Level level) {
-    if (level.isComplete()) {
-      return level.leastGrade();
-    }
-    return level.number > 0 || level.isRecalled() ? level.bestGrade : leastGradeWithAll();
+  /** False if the lists show that whoever has every word has them all exactly. */
+  boolean mayHaveNearWithAll() {
+    return hasInexactHolder() && mayHaveAll();
   }
 
-  private boolean mayLackAllTelling(int missing) {
+
+
+  /** Whether one of a grade may have only words that link others. */
+  boolean mayLackAllTelling(int worst) {
+ int missing = Grade.wordsMissing(worst);
     int telling = 0;
     for (int word = 0; word < words.size(); word++) {
       telling += words.get(word).isTelling ? 1 : 0;
@@ -187,34 +218,21 @@ public final class SegmentTerms {
     return missing > 0 && telling <= missing;
   }
 
-  /** Words that only link others make no match by themselves. */
-  private UnionPostings anyTelling() {
-    UnionPostings all = emptyUnion();
-    for (int word = 0; word < words.size(); word++) {
-      if (words.get(word).isTelling) {
-        all.addAll(loose(word));
+  /** Those that have a word that does more. */
+  UnionPostings anyTelling() {
+    if (anyTelling == null) {
+      UnionPostings all = emptyUnion();
+      for (int word = 0; word < words.size(); word++) {
+        if (words.get(word).isTelling) {
+          all.addAll(loose(word));
+        }
       }
+      anyTelling = all;
     }
-    all.gauge();
-    return all;
+    return anyTelling;
   }
 
-  /**
-   * As {@link Matches#read} to their end, for those of one of {@link #near}'s demands. The aside's
-   * scores get their {@linkplain Grade grades}, and any past the worst that is wanted are dropped.
-   */
-  public int readGraded(Matches matches, int missing, int from, int want, int worst) {
-    Plan plan = matches.plan;
-    if (plan.plainLead() instanceof Level level) {
-      int next = level.readGraded(from, plan.end(), want, worst, batch);
-      batch.keepScored((docs, count) -> DocFilter.keepAll(plan.filters(), docs, count));
-      return next;
-    }
-    int next = matches.read(from, plan.end(), want, batch);
-    batch.count =
-        levels().known(missing).keepGraded(batch.docs, batch.aside().scores, batch.count, worst);
-    return next;
-  }
+
 
   /** Those that have any word in some way that counts as a typo. */
   UnionPostings anyInexact() {
@@ -267,15 +285,10 @@ public final class SegmentTerms {
     return exactPlaces;
   }
 
-  private Levels levels() {
-    if (levels == null) {
-      levels = new Levels(this, survey, batch, context);
-    }
-    return levels;
-  }
+
 
   /** Most guesses have no holder, and the words themselves need then not be looked up. */
-  private boolean mayHaveInexact() {
+  private boolean hasInexactHolder() {
     for (int word = 0; word < words.size(); word++) {
       if (inexact(word).mayHaveMember(batch)) {
         return true;
@@ -284,15 +297,7 @@ public final class SegmentTerms {
     return false;
   }
 
-  /** Finds the lists of the word that a plan would read first, which often saves making one. */
-  private static boolean hasLead(List<UnionPostings> all) {
-    UnionPostings lead = all.getFirst();
-    for (int i = 1; i < all.size(); i++) {
-      lead = all.get(i).size() < lead.size() ? all.get(i) : lead;
-    }
-    lead.gauge();
-    return !lead.isEmpty();
-  }
+
 
   private boolean mayHaveAll() {
     for (int word = 0; word < words.size(); word++) {
@@ -323,13 +328,7 @@ public final class SegmentTerms {
     return count == numbers.length ? numbers : Arrays.copyOf(numbers, count);
   }
 
-  private int leastGradeWithAll() {
-    int grade = TYPO;
-    for (int word : presentPlaces()) {
-      grade += loose(word).mayHaveHeadline() ? 0 : OUTSIDE_HEADLINE;
-    }
-    return grade;
-  }
+
 
   UnionPostings emptyUnion() {
     return new UnionPostings(live.segment().size(), batch);

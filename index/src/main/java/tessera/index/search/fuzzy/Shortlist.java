@@ -6,18 +6,46 @@ import java.util.List;
 import tessera.index.search.plan.Sieve;
 import tessera.index.search.plan.UnionPostings;
 
-/**
- * A cheap test that every near match of a segment passes, if it has a {@link Grade}, or a better
- * one and as many words. For the worst grade of a level, those with more words pass too. A doc
- * passes if it is in any of the thin lists, or in enough of the thick ones.
- */
+/** Chooses the {@link Sieve} that a segment's matches of a {@link Grade} or better all pass. */
 final class Shortlist {
   /** Probing for the members of a list this thin costs less than a bitmap for it. */
   private static final int DOCS_PER_THIN_MEMBER = 4_096;
 
   private Shortlist() {}
 
-  static Sieve of(SegmentTerms terms, int worst) {
+  /**
+   * Unless the grade is exact or a level's worst, those of better levels need not pass.
+   *
+   * @param withExact false if the exact matches need not
+   */
+  static Sieve of(SegmentTerms terms, int worst, boolean withExact) {
+    int missing = Grade.wordsMissing(worst);
+    boolean isNear = worst > Grade.EXACT;
+    if (isNear && worst < Grade.worstLacking(missing)) {
+      return withinLevel(terms, worst);
+    }
+    List<UnionPostings> words = new ArrayList<>(terms.wordCount() + 1);
+    for (int word : isNear ? terms.presentPlaces() : terms.exactPlaces()) {
+      words.add(isNear ? terms.loose(word) : terms.exact(word));
+    }
+    int enough = terms.wordCount() - missing;
+    if (!withExact) {
+      // It has some word in a way that counts as a typo, which may be rarer than any word.
+      if (terms.wordCount() == 1) {
+        words.clear();
+      } else {
+        enough++;
+      }
+      words.add(terms.anyInexact());
+    } else if (worst == Grade.WHOLE) {
+      words.addAll(terms.wholeWords());
+      enough += terms.wholeWords().size();
+    }
+    return new Sieve(words, enough, worst < Grade.EXACT, List.of(), terms.live.segment().size());
+  }
+
+  /** A doc passes if it is in any of the thin lists, or in enough of the thick ones. */
+  private static Sieve withinLevel(SegmentTerms terms, int worst) {
     List<UnionPostings> thin = new ArrayList<>();
     List<UnionPostings> thick = new ArrayList<>();
     int segmentSize = terms.live.segment().size();

@@ -11,7 +11,7 @@ import tessera.index.search.collect.RankedPage;
 import tessera.index.search.collect.Window;
 import tessera.index.search.fuzzy.AlsoMatches;
 import tessera.index.search.fuzzy.MatchTiers;
-import tessera.index.search.fuzzy.WholeMatches;
+import tessera.index.search.fuzzy.Grade;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Order;
@@ -80,22 +80,18 @@ public final class Collectors {
 
   private void addBestMatches(
       Window window, MatchTiers tiers, @Nullable SearchAfter after, boolean needsKeys) {
-    if (GradedPage.holds(after)) {
-      new GradedPage(ranked, window, batch).collect(tiers.near(), after);
+    // Near matches are not looked for if the exact ones fill the page.
+    if (GradedPage.holdsNear(after) || tiers.areAllGraded()) {
+      new GradedPage(ranked, window, batch).collect(tiers.graded(), Grade.WHOLE, after);
       return;
     }
-    WholeMatches whole = tiers.whole();
-    boolean startsAmongWhole = after == null || after.key() == WholeMatches.KEY;
-    if (whole != null && startsAmongWhole) {
-      new RankedPage(ranked, whole.parts(), window, batch).inOneTier(WholeMatches.KEY, after);
+    if (tiers.hasPlainWords()) {
+      new RankedPage(ranked, tiers.exact(), window, batch).headlineFirst(after, needsKeys);
+    } else {
+      new GradedPage(ranked, window, batch).collect(tiers.gradedExact(), Grade.WHOLE, after);
     }
-    if (window.lacking() > 0) {
-      List<Matches> rest = whole == null ? tiers.exact() : whole.others();
-      new RankedPage(ranked, rest, window, batch)
-          .headlineFirst(startsAmongWhole ? null : after, needsKeys);
-    }
-    if (window.lacking() > 0 && !tiers.near().isEmpty()) {
-      new GradedPage(ranked, window, batch).collect(tiers.near(), null);
+    if (window.lacking() > 0 && tiers.mayHaveNear()) {
+      new GradedPage(ranked, window, batch).collect(tiers.graded(), Grade.NEAR, null);
     }
   }
 }

@@ -95,7 +95,7 @@ public final class DocBatch {
   }
 
   /** The index of the first of some ascending docs, between two indexes, that is at least this. */
-  static int lowerBound(int[] docs, int from, int to, int doc) {
+  public static int lowerBound(int[] docs, int from, int to, int doc) {
     if (from == to || docs[to - 1] < doc) {
       return to;
     }
@@ -172,7 +172,11 @@ public final class DocBatch {
 
   /** Keeps, with their scores in the aside, the docs whose score is in a range. */
   public void keepScoring(int least, int most) {
-    int[] scores = aside().scores;
+    count = keepScoring(docs, aside().scores, count, least, most);
+  }
+
+  /** The same for any docs and scores. Returns how many they are. */
+  public static int keepScoring(int[] docs, int[] scores, int count, int least, int most) {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int score = scores[i];
@@ -180,7 +184,7 @@ public final class DocBatch {
       scores[kept] = score;
       kept += ~((score - least) | (most - score)) >>> (Integer.SIZE - 1);
     }
-    count = kept;
+    return kept;
   }
 
   /** Keeps, with their scores in the aside, the docs that pass a filter. */
@@ -197,13 +201,7 @@ public final class DocBatch {
     count = kept;
   }
 
-  /** As {@link #copy}, and the aside gets their scores. */
-  public int copyScored(int[] source, int[] scores, int sourceCount, int from, int to, int want) {
-    int next = copy(source, sourceCount, from, to, want);
-    int first = count == 0 ? 0 : lowerBound(source, 0, sourceCount, docs[0]);
-    System.arraycopy(scores, first, aside().scores, 0, count);
-    return next;
-  }
+
 
   /** As {@link Clause#read}, from some ascending docs. */
   public int copy(int[] source, int sourceCount, int from, int to, int want) {

@@ -12,8 +12,8 @@ public final class MatchKey {
     FORM,
     FORMS,
     SETTLED_FORMS,
-    EXACT_LEVEL,
-    NEAR_LEVELS,
+    MATCHES,
+ INEXACT_FORMS,
     INTERSECTION,
     NUMBER
   }
@@ -40,6 +40,11 @@ public final class MatchKey {
 
   static MatchKey ofNumber(int low, int high) {
     return new MatchKey(new int[] {Kind.NUMBER.ordinal(), low, high});
+  }
+
+  /** That of a {@link MatchCache.Shelf}'s key. It is positive. */
+  public long number() {
+    return Integer.toUnsignedLong(ints[1]) | ((long) ints[2] << Integer.SIZE);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tessera.index.search.plan;
 
+import tessera.index.segment.LiveSegment;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import tessera.index.segment.Segment;
  * One segment's matches. It remembers the first ones that it finds, so the count, the page and the
  * facets can each make a plain pass of their own and the lists are still intersected only once.
  */
-public final class Matches {
+public final class Matches implements KnownDocs {
   /** The most that a {@link Sweep} may be asked to find. */
   public static final int MAX_SWEPT = 12_288;
 
@@ -35,7 +36,12 @@ public final class Matches {
     frontier = plan.start();
   }
 
-  public Segment segment() {
+  @Override
+ public LiveSegment live() {
+ return plan.live();
+ }
+
+ public Segment segment() {
     return plan.segment();
   }
 
@@ -54,16 +60,17 @@ public final class Matches {
   }
 
   /** How many matches have been found and kept so far. */
-  public int knownCount() {
+  @Override
+ public int knownCount() {
     return rememberedCount;
   }
 
-  /** The known match with this index. They ascend. */
+  @Override
   public int known(int index) {
     return remembered[index];
   }
 
-  /** How many known matches lie before a doc, given that this is between two numbers. */
+  @Override
   public int knownBefore(int doc, int least, int most) {
     return DocBatch.lowerBound(remembered, least, most, doc);
   }
@@ -145,18 +152,13 @@ public final class Matches {
 
   /** Those from a doc on that have every word in their headline; null if there can be none. */
   public @Nullable Matches inHeadline(int start) {
-    return inHeadline(start, List.of());
+    return plan.mayHaveHeadline() ? subset(start, true, plan.headlineFilters(), plan.headlineShare()) : null;
   }
 
-  /** The same, of those that pass some further tests. */
-  public @Nullable Matches inHeadline(int start, List<DocFilter> alsoPassing) {
-    return plan.mayHaveHeadline()
-        ? subset(start, true, headlineFiltersAfter(alsoPassing), plan.headlineShare())
-        : null;
-  }
+
 
   /**
-   * Those from a doc on that {@link #inHeadline(int)} leaves out.
+   * Those from a doc on that {@link #inHeadline} leaves out.
    *
    * @param upper all that it gave, if they are known
    */
@@ -177,19 +179,9 @@ public final class Matches {
     return subset(start, false, List.of(others), 1);
   }
 
-  /** Those that {@link #inHeadline(int, List)} leaves out, given the same tests. */
-  public Matches exceptInHeadline(List<DocFilter> alsoPassing, DocBatch batch) {
-    List<DocFilter> tests = headlineFiltersAfter(alsoPassing);
-    DocFilter passesAll = (docs, count) -> DocFilter.keepAll(tests, docs, count);
-    return subset(
-        0, false, List.of((docs, count) -> batch.keepRejected(passesAll, docs, count)), 1);
-  }
 
-  private List<DocFilter> headlineFiltersAfter(List<DocFilter> others) {
-    List<DocFilter> tests = plan.headlineFilters();
-    tests.addAll(0, others);
-    return tests;
-  }
+
+
 
   /** Fills the batch from the frontier on. See {@link Plan#readCandidates}. */
   int readCandidates(int to, int want, int early, DocBatch batch) {

@@ -120,37 +120,31 @@ public record Plan(
     return false;
   }
 
-  /** False if no match has every word in its headline. */
+  /** False if no match has every word in its headline. Like what follows, it is for a plan without unions. */
   boolean mayHaveHeadline() {
     for (Postings word : words) {
       if (!word.hasHeadline()) {
         return false;
       }
     }
-    for (int i = 0; i < unions.size(); i++) {
-      if (!unions.get(i).mayHaveHeadline()) {
-        return false;
-      }
-    }
+    
     return true;
   }
 
   /** The tests that a match has every word in its headline. */
   List<DocFilter> headlineFilters() {
-    List<DocFilter> tests = new ArrayList<>(words.size() + unions.size());
+    List<DocFilter> tests = new ArrayList<>(words.size());
     for (int i = 0; i < words.size(); i++) {
       tests.add(new Clause.InHeadline(words.get(i)));
     }
-    for (int i = 0; i < unions.size(); i++) {
-      tests.add(unions.get(i)::keepHeadline);
-    }
+    
     return tests;
   }
 
   /** A guess at how many of the matches pass those. */
   double headlineShare() {
     double share = 1;
-    for (int i = 0; i < words.size() + unions.size(); i++) {
+    for (int i = 0; i < words.size(); i++) {
       share *= HEADLINE_SHARE;
     }
     return share;
@@ -164,7 +158,7 @@ public record Plan(
           case Clause.Listed(Postings list) when words.contains(list) ->
               new Clause.InHeadline(list);
           case Intersection some -> some.towardsHeadline(words);
-          case WordClause some when unions.contains(some) -> some.towardsHeadline();
+          
           default -> lead;
         };
     List<DocFilter> tests = new ArrayList<>(filters.size() + words.size());
@@ -194,6 +188,11 @@ public record Plan(
         + (!filters.isEmpty() && filters.getFirst() instanceof Clause second
             ? second.loadStart(from, link)
             : 0);
+  }
+
+  /** Whether its lead may come to pass over most of its docs. */
+  public boolean hasShortcuts() {
+    return lead instanceof AdaptiveLead;
   }
 
   /** The lead without its shortcuts. */

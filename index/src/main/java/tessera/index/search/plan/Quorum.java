@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Lists the docs that lack just so many of some unions, by bitmaps alone. It reads every list, so
+ * Lists the docs that lack at most so many of some unions, by bitmaps alone. It reads every list, so
  * it suits a level that has a large share of a segment, for a reader that needs no grades.
  */
 public final class Quorum {
@@ -45,9 +45,7 @@ public final class Quorum {
       }
     }
     long[] top = planes[lacking];
-    for (int i = 0; lacking > 0 && i < words; i++) {
-      top[i] &= ~planes[lacking - 1][i];
-    }
+    
     top[0] &= -1L << from;
     top[words - 1] &= -1L >>> -end;
     batch.count = 0;

@@ -236,8 +236,8 @@ public final class UnionPostings implements WordClause {
     return size() == 0;
   }
 
-  @Override
-  public boolean mayHaveHeadline() {
+  /** False if no member has the word in a headline field. */
+ public boolean mayHaveHeadline() {
     return hasHeadline || pending != null;
   }
 
@@ -252,8 +252,8 @@ public final class UnionPostings implements WordClause {
     return keep(docs, count, false);
   }
 
-  @Override
-  public int keepHeadline(int[] docs, int count) {
+  /** Keeps the members that have. */
+ public int keepHeadline(int[] docs, int count) {
     return keep(docs, count, true);
   }
 

@@ -37,6 +37,7 @@ public final class UnionScratch {
   // For one test of some docs, which runs no other filter.
   public final DocMarks marks = new DocMarks(DocBatch.CAPACITY);
   public final int[] grades = new int[DocBatch.CAPACITY];
+  public final int[] regraded = new int[DocBatch.CAPACITY + 1];
   final Frame frame = new Frame();
   private final int[] sorted = new int[DocBatch.CAPACITY];
 

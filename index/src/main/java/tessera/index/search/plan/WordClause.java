@@ -5,11 +5,9 @@ import tessera.index.postings.Postings;
 
 /** The docs that have a word of a query, or several words, in any of their forms. */
 public interface WordClause extends Clause {
-  /** Keeps the members that have the words in a headline field. */
-  int keepHeadline(int[] docs, int count);
 
-  /** False if no member has. */
-  boolean mayHaveHeadline();
+
+
 
   /** False while reading even one member may take a walk through the segment's dictionary. */
   boolean isGauged();
@@ -19,10 +17,7 @@ public interface WordClause extends Clause {
     return null;
   }
 
-  /** A clause that passes over many of the members that {@link #keepHeadline} would drop. */
-  default Clause towardsHeadline() {
-    return this;
-  }
+
 
   /** A guess at its members, as a share of its {@link #size}. */
   default double likelyShare() {

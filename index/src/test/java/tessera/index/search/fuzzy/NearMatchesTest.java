@@ -146,7 +146,7 @@ class NearMatchesTest {
 
     for (int i = 0; i < met.length; i += 1 + i / 16) {
       BitSet listed = new BitSet();
-      Sieve sieve = Shortlist.of(terms, met[i]);
+      Sieve sieve = Shortlist.of(terms, met[i], true);
       for (int next = 0; next < SIZE; ) {
         next = sieve.read(next, SIZE, DocBatch.CAPACITY, batch);
         Arrays.stream(batch.docs, 0, batch.count).forEach(listed::set);

@@ -127,7 +127,7 @@ class SieveTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aQuorumListsJustTheDocsThatLackSoMany(int seed) {
+  void aQuorumListsJustTheDocsThatLackAtMostSoMany(int seed) {
     Random random = new Random(seed);
     int lacking = seed % 3;
     List<Drawn> all = new ArrayList<>();
@@ -141,7 +141,7 @@ class SieveTest {
     int[] held = new int[SIZE];
     all.forEach(one -> one.model.members.stream().forEach(doc -> held[doc]++));
     IntStream.range(0, SIZE)
-        .filter(doc -> held[doc] == all.size() - lacking)
+        .filter(doc -> held[doc] >= all.size() - lacking)
         .forEach(expected::set);
 
     double share = random.nextDouble(0.001, 1);
