@@ -13,7 +13,9 @@ import tessera.index.search.request.SearchAfter;
  * segment, which mostly fills it. The lists are then read only for docs that could still get on.
  */
 public final class GradedPage {
-  /** A segment is read about a sixth past the last tie, so that the next search need not read it. */
+  /**
+   * A segment is read about a sixth past the last tie, so that the next search need not read it.
+   */
   private static final int SPARE_PIVOTS = 8;
 
   private final RankOrder order;

@@ -32,7 +32,12 @@ final class MatchWindow {
 
   /** The first so many are known, and lie before the pivot, as do so many of each part's. */
   MatchWindow(
-      RankOrder order, List<? extends KnownDocs> parts, int wanted, int pivot, int[] counts, boolean forPage) {
+      RankOrder order,
+      List<? extends KnownDocs> parts,
+      int wanted,
+      int pivot,
+      int[] counts,
+      boolean forPage) {
     this.parts = parts;
     this.wanted = wanted;
     this.forPage = forPage;
@@ -66,8 +71,7 @@ final class MatchWindow {
     if (window.isOrdered) {
       RankedDocs sorted = RankedDocs.of(parts, new int[ends.length], ends, wanted, true);
       for (int i = 0; i < Math.min(wanted, endSum); i++) {
-        window.add(
-            window.slotOf(parts.get(sorted.part(i)).live()), sorted.doc(i), key, lowerTier);
+        window.add(window.slotOf(parts.get(sorted.part(i)).live()), sorted.doc(i), key, lowerTier);
       }
       return;
     }
@@ -146,7 +150,8 @@ final class MatchWindow {
     int high = ends[index];
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (Segment.compareRankOrder(part.live().segment(), part.known(middle), other, otherDoc) < 0) {
+      if (Segment.compareRankOrder(part.live().segment(), part.known(middle), other, otherDoc)
+          < 0) {
         low = middle + 1;
       } else {
         high = middle;

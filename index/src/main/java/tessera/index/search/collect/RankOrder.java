@@ -1,10 +1,10 @@
 package tessera.index.search.collect;
 
-import tessera.index.search.plan.KnownDocs;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.KnownDocs;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.segment.IndexView;
@@ -227,7 +227,7 @@ public final class RankOrder {
   }
 
   /** How many docs of a segment lie before a pivot. */
- int bound(Segment segment, int pivot) {
+  int bound(Segment segment, int pivot) {
     return pivot == TOP
         ? segment.size()
         : pivots().bound(segment, pivots().boundsOf(segment), pivot);

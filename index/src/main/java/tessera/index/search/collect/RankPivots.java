@@ -89,8 +89,6 @@ final class RankPivots {
     return Math.min(top - 1, depth(pivot) > firstDocInSource ? pivot - 1 : pivot);
   }
 
-
-
   Segment source() {
     return source;
   }

@@ -50,7 +50,8 @@ final class RankedDocs {
   }
 
   /** Takes, from each part, the known matches from one index up to another. */
-  static RankedDocs of(List<? extends KnownDocs> parts, int[] starts, int[] ends, int taken, boolean inOrder) {
+  static RankedDocs of(
+      List<? extends KnownDocs> parts, int[] starts, int[] ends, int taken, boolean inOrder) {
     int count = 0;
     for (int part = 0; part < ends.length; part++) {
       count += ends[part] - starts[part];

@@ -7,7 +7,10 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.request.SearchAfter;
 
-/** A page of plain rank order, or of a literal query's {@code best_match}: the first matches of each tier. */
+/**
+ * A page of plain rank order, or of a literal query's {@code best_match}: the first matches of each
+ * tier.
+ */
 public final class RankedPage {
   private final RankOrder order;
   private final List<Matches> parts;

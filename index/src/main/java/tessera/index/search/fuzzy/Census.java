@@ -1,6 +1,5 @@
 package tessera.index.search.fuzzy;
 
-import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

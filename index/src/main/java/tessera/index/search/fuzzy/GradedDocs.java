@@ -130,7 +130,9 @@ final class GradedDocs {
     return at == end ? to : docs[at];
   }
 
-  /** Keeps those of some ascending docs that it has with a grade or better, and gives their grades. */
+  /**
+   * Keeps those of some ascending docs that it has with a grade or better, and gives their grades.
+   */
   int keep(int[] some, int[] theirGrades, int someCount, int worst) {
     int kept = 0;
     for (int i = 0, at = 0; i < someCount; i++, at++) {

@@ -34,8 +34,6 @@ public final class GradedMatches {
   /** Whether the best docs by their words are put to the filters, and not the other way round. */
   private boolean wordsLead;
 
-
-
   GradedMatches(
       Matches matches,
       SegmentMatcher matcher,
@@ -128,8 +126,6 @@ public final class GradedMatches {
     batch.keepScoring(best, worst);
     return next;
   }
-
-
 
   private void filter() {
     Plan plan = matches.plan;

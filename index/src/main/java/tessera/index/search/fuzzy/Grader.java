@@ -4,12 +4,12 @@ import static tessera.index.search.fuzzy.Grade.MISSING_WORD;
 import static tessera.index.search.fuzzy.Grade.OUTSIDE_HEADLINE;
 import static tessera.index.search.fuzzy.Grade.TYPO;
 
-import tessera.index.search.plan.DocBatch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.postings.DocMarks;
 import tessera.index.postings.Postings;
+import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.Sieve;
 import tessera.index.search.plan.UnionPostings;
 import tessera.index.search.plan.UnionScratch;

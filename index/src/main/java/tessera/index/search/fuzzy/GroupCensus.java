@@ -2,14 +2,10 @@ package tessera.index.search.fuzzy;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.DoubleSupplier;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.GroupCount;
-import tessera.index.search.plan.Matches;
 
 /**
  * The census of a search with {@code distinct}, in which a product's variants count as one. See

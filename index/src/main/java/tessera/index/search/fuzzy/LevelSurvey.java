@@ -9,8 +9,8 @@ import tessera.index.search.request.MatchOptions;
 import tessera.index.segment.LiveSegment;
 
 /**
- * What the {@link SegmentMatcher}s of one search's segments share. From the docs read so far it guesses how
- * many words will be given up. A wrong guess costs time, and changes no answer.
+ * What the {@link SegmentMatcher}s of one search's segments share. From the docs read so far it
+ * guesses how many words will be given up. A wrong guess costs time, and changes no answer.
  */
 final class LevelSurvey {
   /** Fewer matches are a poor guide to how many there are. */
@@ -56,13 +56,18 @@ final class LevelSurvey {
 
   // Each is made on first use, unless its key is too long.
   private @Nullable Shelf shelf;
- private boolean hasShelf;
- private long nearNumber;
+  private boolean hasShelf;
+  private long nearNumber;
 
   /**
    * @param isLiteral whether only the near matches are sought
    */
-  LevelSurvey(SoughtTerms terms, List<QueryTerm> words, List<WordForms> wholeWords, MatchOptions options, boolean isLiteral) {
+  LevelSurvey(
+      SoughtTerms terms,
+      List<QueryTerm> words,
+      List<WordForms> wholeWords,
+      MatchOptions options,
+      boolean isLiteral) {
     this.wholeWords = wholeWords;
     leastGrade = isLiteral ? Grade.NEAR : wholeWords.isEmpty() ? Grade.IN_HEADLINE : Grade.WHOLE;
     isKeystroke = options.prefix();
@@ -79,7 +84,7 @@ final class LevelSurvey {
     }
     docCount = docs;
     found = new long[1 + Math.clamp(wordCount, 1, MatchOptions.MAX_NEAR_WORDS + 1)];
- read = new long[found.length];
+    read = new long[found.length];
   }
 
   int levelCount() {
@@ -89,13 +94,15 @@ final class LevelSurvey {
   /** The search's place in the cache. Null if it is not to be kept. */
   @Nullable Shelf shelf() {
     if (!hasShelf) {
-      MatchKey.Builder spelling = MatchKey.of(MatchKey.Kind.MATCHES).add(leastGrade).add(words.size());
+      MatchKey.Builder spelling =
+          MatchKey.of(MatchKey.Kind.MATCHES).add(leastGrade).add(words.size());
       for (QueryTerm word : words) {
         spelling.add(word.exact.key()).add(word.letters()).add(word.isTelling);
       }
       wholeWords.forEach(word -> spelling.add(word.key()));
       MatchKey key = spelling.build();
- shelf = key == null ? null : MatchCache.ofQueries(terms.view).shelf(key, terms.view.segments());
+      shelf =
+          key == null ? null : MatchCache.ofQueries(terms.view).shelf(key, terms.view.segments());
       hasShelf = true;
     }
     return shelf;
@@ -114,7 +121,10 @@ final class LevelSurvey {
       MatchKey key = spelling.build();
       Shelf own = shelf();
       // Numbers mean nothing in the cache that replaces this one.
-      nearNumber = own == null || key == null ? UNNUMBERED : own.cache().shelf(key, List.of()).key().number();
+      nearNumber =
+          own == null || key == null
+              ? UNNUMBERED
+              : own.cache().shelf(key, List.of()).key().number();
     }
     return nearNumber;
   }
@@ -122,7 +132,7 @@ final class LevelSurvey {
   /** Hears how many of some more docs are of a level. */
   void add(int level, int matches, int docs) {
     found[level] += matches;
- read[level] += docs;
+    read[level] += docs;
   }
 
   /** A guess at the share of all docs that are of a level or better, or 0 if none has been read. */
@@ -154,9 +164,7 @@ final class LevelSurvey {
   }
 
   private long expected(int missing) {
- long matches = found[missing + 1];
+    long matches = found[missing + 1];
     return matches < MIN_SAMPLE ? matches : matches * docCount / Math.max(1, read[missing + 1]);
   }
-
-
 }

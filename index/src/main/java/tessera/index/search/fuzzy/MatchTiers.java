@@ -1,11 +1,9 @@
 package tessera.index.search.fuzzy;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.ToLongBiFunction;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +22,9 @@ import tessera.index.segment.IndexView;
 
 /**
  * All the matches of a query, with a part for each segment. The <i>exact</i> ones have every word
- * without a typo. The <i>near</i> ones are not looked for until they are asked for, and a search that
- * the exact ones settle never asks. The exact matches of a literal query are parts of their own.
+ * without a typo. The <i>near</i> ones are not looked for until they are asked for, and a search
+ * that the exact ones settle never asks. The exact matches of a literal query are parts of their
+ * own.
  *
  * <p>Whether typos count, and how many words a match may lack, is decided by the words alone, among
  * all the listings. Were it decided among those that pass the filters, a further filter could bring
@@ -80,23 +79,22 @@ public final class MatchTiers {
   private final DocBatch batch;
   private final SearchContext context;
   private final QueryExpansion queryExpansion;
+
   /** Those of a literal query, once they are planned. */
- private @Nullable List<Matches> plain;
+  private @Nullable List<Matches> plain;
 
   /** By level. */
   private final List<@Nullable Tier> tiers = new ArrayList<>(2);
 
   /** The worst grade of a match, or {@link Grade#ANY} until that is decided. */
- private int worst = Grade.ANY;
+  private int worst = Grade.ANY;
 
- private @Nullable Boolean fellBack;
+  private @Nullable Boolean fellBack;
 
   /** Shared by the matches under other filters. Null if the query names no further listing. */
   private @Nullable AlsoMatches named;
 
   private @Nullable List<Matches> also;
-
-  
 
   /** How many words a match may lack, or -1 until that is decided. */
   private int givenUp = -1;
@@ -108,6 +106,8 @@ public final class MatchTiers {
   private MatchTiers requested = this;
 
   /**
+   * Nothing is planned until it is asked for.
+   *
    * @param ofCursor a later page's cursor may have kept the synonyms of earlier rules
    */
   public static MatchTiers of(
@@ -118,7 +118,10 @@ public final class MatchTiers {
       DocBatch batch,
       SearchContext context) {
     QueryExpansion expansion = new QueryExpansion(view, query, ofCursor, census, batch, context);
-    MatchTiers tiers = new MatchTiers(view, query, expansion, batch, context);
+    if (!expansion.isLiteral()) {
+ var _ = expansion.segments();
+ }
+ MatchTiers tiers = new MatchTiers(view, query, expansion, batch, context);
     if (query.also().isPresent()) {
       tiers.named = new AlsoMatches(view, query.also().get(), batch, context);
     }
@@ -344,11 +347,15 @@ public final class MatchTiers {
   private boolean hasAtLeast(Census.Question question, int worstCounted) {
     MatchTiers all = requested.deciding();
     Census.Listed listed =
-        new Census.Listed(enough -> all.countDownTo(worstCounted, enough), () -> all.partsDownTo(worstCounted));
+        new Census.Listed(
+            enough -> all.countDownTo(worstCounted, enough), () -> all.partsDownTo(worstCounted));
     return queryExpansion.census().hasAtLeast(question, listed);
   }
 
-  /** A segment is planned only once the stream comes to it. A literal query asks only for exact ones. */
+  /**
+   * A segment is planned only once the stream comes to it. A literal query asks only for exact
+   * ones.
+   */
   private Stream<Matches> partsDownTo(int worstCounted) {
     return hasPlainWords()
         ? exact().stream()
@@ -394,7 +401,6 @@ public final class MatchTiers {
         GradedMatches part = tier.part(index);
         count += part == null ? 0 : part.matches.count(enough - 1 - count, batch);
       } else {
-        context.check();
         SegmentMatcher matcher = queryExpansion.segments().get(index).matcher(tier.worst);
         count += matcher == null ? 0 : matcher.countLive(tier.worst, (int) (enough - count));
       }
@@ -427,24 +433,17 @@ public final class MatchTiers {
     if (own != worstGrade && index < exact.planned) {
       return exact.part(index);
     }
-    List<WordClause> words = areExact && !matcher.hasAll(own) ? terms.plainWords(matcher.isRecalled()) : List.of();
+    List<WordClause> words =
+        areExact && !matcher.hasAll(own) ? terms.plainWords(matcher.isRecalled()) : List.of();
     GradedClause clause = words.isEmpty() ? new GradedClause(matcher, own, batch.aside()) : null;
     Requirement requirement = new Requirement(clause == null ? words : List.of(clause), List.of());
     Plan plan =
         Planner.plan(
             view, terms.live, query, requirement, queryExpansion.keywordLists, batch, context);
-    return plan == null ? null : new GradedMatches(new Matches(plan, context), matcher, clause, own, batch);
+    return plan == null
+        ? null
+        : new GradedMatches(new Matches(plan, context), matcher, clause, own, batch);
   }
-
-
-
-
-
-
-
-
-
-
 
   /** The parts share one budget, so those after the one that exhausts it are not read. */
   private long count(List<Matches> parts, long budget) {

@@ -108,7 +108,8 @@ final class QueryExpansion {
         || (terms.searched.areAll()
             && !matchOptions.prefix()
             && !matchOptions.admitsNear()
-            && query.alternatives().isEmpty() && query.wholeWords().isEmpty()
+            && query.alternatives().isEmpty()
+            && query.wholeWords().isEmpty()
             && !hasSynonyms
             && named.isEmpty());
   }
@@ -122,7 +123,8 @@ final class QueryExpansion {
     if (byPlace.isEmpty() && segments.isEmpty()) {
       makeTerms();
 
-      LevelSurvey survey = new LevelSurvey(terms, distinct, wholeWords(), matchOptions, isLiteral());
+      LevelSurvey survey =
+          new LevelSurvey(terms, distinct, wholeWords(), matchOptions, isLiteral());
       for (LiveSegment live : view.segments()) {
         segments.add(new SegmentTerms(live, segments.size(), distinct, survey, batch, context));
       }

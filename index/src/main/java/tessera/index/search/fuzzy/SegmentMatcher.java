@@ -175,7 +175,8 @@ final class SegmentMatcher {
     int bound = known.boundAt(from);
     int next = sift(from, Math.min(to, known.endOfStepAt(from)), bound, worst, want);
     int level = Grade.levelOf(worst);
-    boolean isAll = level == 0 || worst == Grade.worstOf(level) || bound >= Grade.worstOf(level - 1);
+    boolean isAll =
+        level == 0 || worst == Grade.worstOf(level) || bound >= Grade.worstOf(level - 1);
     if (isAll && from == known.frontier(worst) && known.count() < MAX_KNOWN) {
       int reached = near == Near.NONE && narrowed(worst) == EXACT ? WITH_ALL : worst;
       tally(bound, reached, next - from);
@@ -273,7 +274,9 @@ final class SegmentMatcher {
     Arrays.fill(found, 1, found.length, 0);
   }
 
-  /** One pass for every level that is small and likely to be needed, and the first of the others. */
+  /**
+   * One pass for every level that is small and likely to be needed, and the first of the others.
+   */
   private void readLikelyLevels(int fewest) {
     int from = known.frontier(Grade.worstLacking(fewest));
     for (int most = terms.wordCount() - 1; most >= fewest && from < segmentSize; ) {

@@ -1,25 +1,17 @@
 package tessera.index.search.fuzzy;
 
 import static tessera.index.search.fuzzy.Grade.MISSING_WORD;
-import static tessera.index.search.fuzzy.Grade.OUTSIDE_HEADLINE;
-import static tessera.index.search.fuzzy.Grade.TYPO;
 
-import tessera.index.search.plan.WordClause;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.postings.Postings;
-import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
-import tessera.index.search.plan.DocFilter;
-import tessera.index.search.plan.Matches;
-import tessera.index.search.plan.Plan;
-import tessera.index.search.plan.Requirement;
 import tessera.index.search.plan.UnionPostings;
+import tessera.index.search.plan.WordClause;
 import tessera.index.segment.LiveSegment;
 
 /**
@@ -109,7 +101,9 @@ final class SegmentTerms {
     return all;
   }
 
-  /** False if the lists show that none is of a level or a better one. It takes that level's worst. */
+  /**
+   * False if the lists show that none is of a level or a better one. It takes that level's worst.
+   */
   boolean mayHaveEnough(int worst) {
     if (worst > Grade.EXACT) {
       return presentPlaces().length >= words.size() - Grade.wordsMissing(worst);
@@ -176,8 +170,6 @@ final class SegmentTerms {
     return kept;
   }
 
-
-
   /** How many words no listing here has, by their terms alone; or any number past the most. */
   private int countOfAbsent(boolean loosely, int most) {
     int absent = 0;
@@ -206,11 +198,9 @@ final class SegmentTerms {
     return hasInexactHolder() && mayHaveAll();
   }
 
-
-
   /** Whether one of a grade may have only words that link others. */
   boolean mayLackAllTelling(int worst) {
- int missing = Grade.wordsMissing(worst);
+    int missing = Grade.wordsMissing(worst);
     int telling = 0;
     for (int word = 0; word < words.size(); word++) {
       telling += words.get(word).isTelling ? 1 : 0;
@@ -231,8 +221,6 @@ final class SegmentTerms {
     }
     return anyTelling;
   }
-
-
 
   /** Those that have any word in some way that counts as a typo. */
   UnionPostings anyInexact() {
@@ -285,8 +273,6 @@ final class SegmentTerms {
     return exactPlaces;
   }
 
-
-
   /** Most guesses have no holder, and the words themselves need then not be looked up. */
   private boolean hasInexactHolder() {
     for (int word = 0; word < words.size(); word++) {
@@ -296,8 +282,6 @@ final class SegmentTerms {
     }
     return false;
   }
-
-
 
   private boolean mayHaveAll() {
     for (int word = 0; word < words.size(); word++) {
@@ -327,8 +311,6 @@ final class SegmentTerms {
     }
     return count == numbers.length ? numbers : Arrays.copyOf(numbers, count);
   }
-
-
 
   UnionPostings emptyUnion() {
     return new UnionPostings(live.segment().size(), batch);

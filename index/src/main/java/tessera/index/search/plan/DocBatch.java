@@ -201,8 +201,6 @@ public final class DocBatch {
     count = kept;
   }
 
-
-
   /** As {@link Clause#read}, from some ascending docs. */
   public int copy(int[] source, int sourceCount, int from, int to, int want) {
     int first = from == 0 ? 0 : lowerBound(source, 0, sourceCount, from);

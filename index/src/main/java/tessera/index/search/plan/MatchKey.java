@@ -13,7 +13,7 @@ public final class MatchKey {
     FORMS,
     SETTLED_FORMS,
     MATCHES,
- INEXACT_FORMS,
+    INEXACT_FORMS,
     INTERSECTION,
     NUMBER
   }

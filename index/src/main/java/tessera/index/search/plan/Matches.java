@@ -1,10 +1,10 @@
 package tessera.index.search.plan;
 
-import tessera.index.segment.LiveSegment;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
+import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
 
 /**
@@ -37,11 +37,11 @@ public final class Matches implements KnownDocs {
   }
 
   @Override
- public LiveSegment live() {
- return plan.live();
- }
+  public LiveSegment live() {
+    return plan.live();
+  }
 
- public Segment segment() {
+  public Segment segment() {
     return plan.segment();
   }
 
@@ -61,7 +61,7 @@ public final class Matches implements KnownDocs {
 
   /** How many matches have been found and kept so far. */
   @Override
- public int knownCount() {
+  public int knownCount() {
     return rememberedCount;
   }
 
@@ -152,10 +152,10 @@ public final class Matches implements KnownDocs {
 
   /** Those from a doc on that have every word in their headline; null if there can be none. */
   public @Nullable Matches inHeadline(int start) {
-    return plan.mayHaveHeadline() ? subset(start, true, plan.headlineFilters(), plan.headlineShare()) : null;
+    return plan.mayHaveHeadline()
+        ? subset(start, true, plan.headlineFilters(), plan.headlineShare())
+        : null;
   }
-
-
 
   /**
    * Those from a doc on that {@link #inHeadline} leaves out.
@@ -178,10 +178,6 @@ public final class Matches implements KnownDocs {
     DocFilter others = (docs, count) -> batch.keepRejected(inHeadline, docs, count);
     return subset(start, false, List.of(others), 1);
   }
-
-
-
-
 
   /** Fills the batch from the frontier on. See {@link Plan#readCandidates}. */
   int readCandidates(int to, int want, int early, DocBatch batch) {

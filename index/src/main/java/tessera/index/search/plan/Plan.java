@@ -120,14 +120,17 @@ public record Plan(
     return false;
   }
 
-  /** False if no match has every word in its headline. Like what follows, it is for a plan without unions. */
+  /**
+   * False if no match has every word in its headline. Like what follows, it is for a plan without
+   * unions.
+   */
   boolean mayHaveHeadline() {
     for (Postings word : words) {
       if (!word.hasHeadline()) {
         return false;
       }
     }
-    
+
     return true;
   }
 
@@ -137,7 +140,7 @@ public record Plan(
     for (int i = 0; i < words.size(); i++) {
       tests.add(new Clause.InHeadline(words.get(i)));
     }
-    
+
     return tests;
   }
 
@@ -158,7 +161,7 @@ public record Plan(
           case Clause.Listed(Postings list) when words.contains(list) ->
               new Clause.InHeadline(list);
           case Intersection some -> some.towardsHeadline(words);
-          
+
           default -> lead;
         };
     List<DocFilter> tests = new ArrayList<>(filters.size() + words.size());

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Lists the docs that lack at most so many of some unions, by bitmaps alone. It reads every list, so
- * it suits a level that has a large share of a segment, for a reader that needs no grades.
+ * Lists the docs that lack at most so many of some unions, by bitmaps alone. It reads every list,
+ * so it suits a level that has a large share of a segment, for a reader that needs no grades.
  */
 public final class Quorum {
   private static final int MIN_DOCS = 1 << 10;
@@ -45,7 +45,7 @@ public final class Quorum {
       }
     }
     long[] top = planes[lacking];
-    
+
     top[0] &= -1L << from;
     top[words - 1] &= -1L >>> -end;
     batch.count = 0;

@@ -237,7 +237,7 @@ public final class UnionPostings implements WordClause {
   }
 
   /** False if no member has the word in a headline field. */
- public boolean mayHaveHeadline() {
+  public boolean mayHaveHeadline() {
     return hasHeadline || pending != null;
   }
 
@@ -253,7 +253,7 @@ public final class UnionPostings implements WordClause {
   }
 
   /** Keeps the members that have. */
- public int keepHeadline(int[] docs, int count) {
+  public int keepHeadline(int[] docs, int count) {
     return keep(docs, count, true);
   }
 

@@ -6,9 +6,6 @@ import tessera.index.postings.Postings;
 /** The docs that have a word of a query, or several words, in any of their forms. */
 public interface WordClause extends Clause {
 
-
-
-
   /** False while reading even one member may take a walk through the segment's dictionary. */
   boolean isGauged();
 
@@ -16,8 +13,6 @@ public interface WordClause extends Clause {
   default @Nullable Postings asWord() {
     return null;
   }
-
-
 
   /** A guess at its members, as a share of its {@link #size}. */
   default double likelyShare() {

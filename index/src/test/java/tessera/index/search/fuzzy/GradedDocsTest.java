@@ -42,13 +42,18 @@ class GradedDocsTest {
 
       int asked = random.nextInt(12);
       int[] expected =
-          IntStream.range(0, SIZE).filter(doc -> grades[doc] <= Math.min(asked, bounds[doc])).toArray();
-      assertThat(known.frontier(asked)).isEqualTo(Arrays.stream(bounds).filter(bound -> bound >= asked).count());
+          IntStream.range(0, SIZE)
+              .filter(doc -> grades[doc] <= Math.min(asked, bounds[doc]))
+              .toArray();
+      assertThat(known.frontier(asked))
+          .isEqualTo(Arrays.stream(bounds).filter(bound -> bound >= asked).count());
       assertThat(known.count(asked)).isEqualTo(expected.length);
       assertThat(Arrays.equals(copyAll(known, asked), expected)).isTrue();
       int[] some = random.ints(300, 0, SIZE).sorted().distinct().toArray();
-      int[] kept = Arrays.stream(some).filter(doc -> Arrays.binarySearch(expected, doc) >= 0).toArray();
-      assertThat(Arrays.copyOf(some, known.keep(some, new int[300], some.length, asked))).isEqualTo(kept);
+      int[] kept =
+          Arrays.stream(some).filter(doc -> Arrays.binarySearch(expected, doc) >= 0).toArray();
+      assertThat(Arrays.copyOf(some, known.keep(some, new int[300], some.length, asked)))
+          .isEqualTo(kept);
     }
   }
 
@@ -72,6 +77,4 @@ class GradedDocsTest {
       }
     }
   }
-
-
 }
