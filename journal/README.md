@@ -166,7 +166,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Where a replica's tail came from](the-tail.md)
 - [What a replica does beside its searches](replica-tail.md)
 - [What the executor's pieces came to](the-pieces-together.md)
-- [One graded list for each segment](one-graded-list.md): where a page's time goes, and the executor's second rebuilding.
+- [One graded list for each segment](one-graded-list.md)
 - [Warm before ready](warm-up.md)
 - [Why a shop's traffic is shed at 70% of flat out](the-first-warming.md)
 - [Ready means ready](leaving-the-rotation.md)

@@ -124,7 +124,7 @@ final class LevelSurvey {
       nearNumber =
           own == null || key == null
               ? UNNUMBERED
-              : own.cache().shelf(key, List.of()).key().number();
+              : own.numberOf(key);
     }
     return nearNumber;
   }

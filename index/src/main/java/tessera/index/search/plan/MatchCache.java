@@ -53,6 +53,11 @@ public final class MatchCache {
       return key;
     }
 
+    /** A positive number that no other key gets in this one's cache. */
+    public long numberOf(MatchKey other) {
+      return shelf(other, List.of()).key.number();
+    }
+
     /** Whether the cache has nothing of it. */
     public boolean isNew() {
       return isNew;

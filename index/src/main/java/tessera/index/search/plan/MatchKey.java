@@ -43,7 +43,7 @@ public final class MatchKey {
   }
 
   /** That of a {@link MatchCache.Shelf}'s key. It is positive. */
-  public long number() {
+  long number() {
     return Integer.toUnsignedLong(ints[1]) | ((long) ints[2] << Integer.SIZE);
   }
 
