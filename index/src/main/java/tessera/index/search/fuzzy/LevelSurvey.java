@@ -121,10 +121,7 @@ final class LevelSurvey {
       MatchKey key = spelling.build();
       Shelf own = shelf();
       // Numbers mean nothing in the cache that replaces this one.
-      nearNumber =
-          own == null || key == null
-              ? UNNUMBERED
-              : own.numberOf(key);
+      nearNumber = own == null || key == null ? UNNUMBERED : own.numberOf(key);
     }
     return nearNumber;
   }

@@ -119,9 +119,9 @@ public final class MatchTiers {
       SearchContext context) {
     QueryExpansion expansion = new QueryExpansion(view, query, ofCursor, census, batch, context);
     if (!expansion.isLiteral()) {
- var _ = expansion.segments();
- }
- MatchTiers tiers = new MatchTiers(view, query, expansion, batch, context);
+      var _ = expansion.segments();
+    }
+    MatchTiers tiers = new MatchTiers(view, query, expansion, batch, context);
     if (query.also().isPresent()) {
       tiers.named = new AlsoMatches(view, query.also().get(), batch, context);
     }
