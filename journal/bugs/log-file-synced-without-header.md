@@ -21,3 +21,16 @@
 **Test.** `FullDiskTest.aLogFileBegunWithoutRoomTellsATornRecordFromDamage` failed before the fix. Both seeds pass.
 
 **Wrong guess.** The new fault of flapping links and the identity file's third version were suspected. They had only led the seeds elsewhere.
+
+## The same, with a header that was torn twice
+
+**Found by** the simulator, in `cluster` seed 101847 on `a205a3c2`: "n7 lost 1:4, which it had synced".
+
+**Cause.** A power cut tore the header between the marks 2 and 3. Recovery rightly read it as 3, since the position still had some of its checksum. It then wrote the mark 4 over the torn one, and a second cut kept only the position.
+That had no byte of its checksum, so any record might have been synced, and the first cut's torn tail counted as damage. The node waited for a repair. Nothing was lost, but a sound node could not vote.
+
+**Fix.** Recovery writes the mark that it has presumed, and syncs that, before any other. Tearing this write only brings the header nearer to the same mark. So at most two marks are ever mixed.
+
+**Test.** `TornLogFileTest.norIsOneWhoseHeaderWasTornByBoth` failed before the fix.
+
+**Left.** One cut that tears both the position, where it carries into its second byte, and the checksum would still make the node wait. A disk that writes a sector whole can do neither.

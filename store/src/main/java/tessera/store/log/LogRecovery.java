@@ -117,19 +117,25 @@ public final class LogRecovery {
       note.noteLoss();
     }
     chain.forEach(file -> file.writeAgainAfter(knownSynced));
-    chain.forEach(this::supplyFirstMark);
+    chain.forEach(this::supplyLostMark);
     log.syncNow();
     return log;
   }
 
+  
   /**
    * A power cut may keep a new file's records and not its header, which {@link #lastSynced} needs.
+   * And a torn header must be whole before it changes: torn again, it would match no position.
    */
-  private void supplyFirstMark(LogFile file) {
-    if (file.number() > note.newestFile()
-        && file.end() > file.first()
-        && file.header().hasLostMark()) {
-      file.header().markSynced(new LogPosition(Math.min(knownSynced, file.first() - 1)));
+  private void supplyLostMark(LogFile file) {
+    LogHeader header = file.header();
+    if (!header.hasLostMark()) {
+      return;
+    }
+    if (file.number() <= note.newestFile()) {
+      header.markSynced(new LogPosition(header.presumedMark()));
+    } else if (file.end() > file.first()) {
+      header.markSynced(new LogPosition(Math.min(knownSynced, file.first() - 1)));
     }
   }
 
