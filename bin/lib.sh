@@ -98,6 +98,13 @@ build_unless_built() {
   mv "$target/building.stamp" "$target/built.stamp"
 }
 
+# Where huge pages must be asked for. Elsewhere the JVM would warn of this option, or refuse it.
+ask_for_huge_pages() {
+  if grep -qsF '[madvise]' /sys/kernel/mm/transparent_hugepage/enabled; then
+    JAVA_OPTIONS+=(-XX:+UseTransparentHugePages)
+  fi
+}
+
 # Replaces the script with the JVM. A release archive has its jars in lib/ and builds nothing.
 run_java() {
   local module=$1 main=$2 class_path=$ROOT/lib/'*' user_options=()

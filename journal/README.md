@@ -212,6 +212,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Simulating the code that ships](simulation.md)
 - [Weakening the rules](weakening-the-rules.md)
 - [The simulator ran out of heap](simulator-heap.md)
+- [Making a seed cheaper](cheaper-seeds.md)
 - [Faults on real processes](fault-runs.md)
 - [A second checker](independent-check.md)
 - [How Tessera is measured beside its peers](benchmark-method.md)

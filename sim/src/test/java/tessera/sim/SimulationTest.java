@@ -24,7 +24,7 @@ class SimulationTest {
             : Math.max(Campaign.MIN_SEEDS_FOR_COVERAGE, seedsPerCore * CORES);
     Campaign campaign = Campaign.run(simulation, 0, count, Campaign.usualThreads(), _ -> {});
     System.out.printf("%s, %,d seeds:%n%s%n", simulation, count, campaign.coverage());
-    assertThat(campaign.problems()).as(campaign::firstFailureTrace).isEmpty();
+    assertPassed(campaign);
   }
 
   /** A seed has two clusters, and costs as much as a dozen of the others. */
@@ -33,7 +33,7 @@ class SimulationTest {
     Campaign campaign =
         Campaign.run(Simulation.FOLLOWERS, 0, 4L * CORES, Campaign.usualThreads(), _ -> {});
 
-    assertThat(campaign.problems()).as(campaign::firstFailureTrace).isEmpty();
+    assertPassed(campaign);
   }
 
   @ParameterizedTest
@@ -63,6 +63,13 @@ class SimulationTest {
     assertThat(printed)
         .contains(String.join(System.lineSeparator(), trace))
         .contains("fingerprint %016x".formatted(fingerprint));
+  }
+
+  /** The seeds come first, since the end of a long message may be cut. */
+  private static void assertPassed(Campaign campaign) {
+    assertThat(campaign.problems())
+        .withFailMessage(() -> String.join("\n", campaign.problems()) + "\n" + campaign.firstFailureTrace())
+        .isEmpty();
   }
 
   private static List<Long> fingerprints(Simulation simulation, boolean traced) {
