@@ -68,7 +68,8 @@ class SimulationTest {
   /** The seeds come first, since the end of a long message may be cut. */
   private static void assertPassed(Campaign campaign) {
     assertThat(campaign.problems())
-        .withFailMessage(() -> String.join("\n", campaign.problems()) + "\n" + campaign.firstFailureTrace())
+        .withFailMessage(
+            () -> String.join("\n", campaign.problems()) + "\n" + campaign.firstFailureTrace())
         .isEmpty();
   }
 

@@ -1,12 +1,12 @@
 package tessera.sim.scenario;
 
-import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,7 +59,8 @@ class TornLogFileTest extends Scenario {
     List.of("torn", "beyond").forEach(cluster::save);
     cluster.runFor(ofMillis(10));
     Runnable tear = LastCopyScenario.flipperOf(s2, kept.position().next(), n -> n / 2);
-    String file = s2.disk().list().stream().filter(name -> name.startsWith("log-")).toList().getLast();
+    String file =
+        s2.disk().list().stream().filter(name -> name.startsWith("log-")).toList().getLast();
     s2.kill();
     drop(around(s2));
     tear.run();

@@ -122,7 +122,6 @@ public final class LogRecovery {
     return log;
   }
 
-  
   /**
    * A power cut may keep a new file's records and not its header, which {@link #lastSynced} needs.
    * And a torn header must be whole before it changes: torn again, it would match no position.
