@@ -27,16 +27,20 @@ public final class DirectReads {
   public static final int NO_DESCRIPTOR = -1;
 
   /** The numbers that differ between processors. */
-  private record Abi(int directFlag, long setUp, long submit, long getEvents) {}
+  private record Abi(int directFlag, long setUp, long submit, long getEvents, long syncRange) {}
 
   private static final @Nullable Abi ABI =
       switch (System.getProperty("os.name") + " " + System.getProperty("os.arch")) {
-        case "Linux amd64" -> new Abi(0x4000, 206, 209, 208);
-        case "Linux aarch64" -> new Abi(0x10000, 0, 2, 4);
+        case "Linux amd64" -> new Abi(0x4000, 206, 209, 208, 277);
+        case "Linux aarch64" -> new Abi(0x10000, 0, 2, 4, 84);
         default -> null;
       };
 
   private static final int CLOSE_ON_EXEC = 0x80000;
+
+  // The flags of sync_file_range.
+  private static final int WAIT_BEFORE = 1;
+  private static final int WRITE = 2;
 
   /** No disk's sectors are larger. */
   private static final long ALIGNMENT = 4096;
@@ -87,6 +91,17 @@ public final class DirectReads {
   public static void close(int descriptor) {
     if (descriptor != NO_DESCRIPTOR) {
       Libc.close(descriptor);
+    }
+  }
+
+  /**
+   * Waits for the writes of a file that the disk has been given, and then gives it those of a
+   * range. It is only advice, so failures are ignored.
+   */
+  public static void writeBack(int descriptor, long from, long to) {
+    if (descriptor != NO_DESCRIPTOR && ABI != null) {
+      var _ = Libc.syscall(ABI.syncRange, descriptor, 0, from, WAIT_BEFORE);
+      var _ = Libc.syscall(ABI.syncRange, descriptor, from, to - from, WRITE);
     }
   }
 

@@ -20,15 +20,25 @@ public final class PatchPolicy {
   // A journal that merges have failed to fold stops growing here.
   private static final long MAX_JOURNAL_BYTES_PER_LISTING = 256;
   private static final long SPARE_JOURNAL_BYTES = 16 << 20;
-  private static final long MAX_JOURNAL_BYTES = 1L << 30;
+
+  /** About half of what its stamps can name. */
+  private static final long MAX_JOURNAL_BYTES = 4L << 30;
 
   private PatchPolicy() {}
+
+  /**
+   * The journal that is worth a rewrite of a segment of this size: about two patches a listing. It
+   * is at most half of what the journal may take, so patches stay cheap while that runs.
+   */
+  public static long journalBytesWorthRewrite(int segmentSize) {
+    return Math.min(MAX_JOURNAL_BYTES_PER_LISTING * segmentSize, MAX_JOURNAL_BYTES) / 2;
+  }
 
   /** Whether a live listing takes this on top of what it has. */
   public static boolean allows(LiveSegment live, int doc, Overlay overlay) {
     Patches patches = live.patches();
-    long room = SPARE_JOURNAL_BYTES + MAX_JOURNAL_BYTES_PER_LISTING * live.segment().size();
-    return live.journalBytes() < Math.min(room, MAX_JOURNAL_BYTES)
+    long room = SPARE_JOURNAL_BYTES + 2 * journalBytesWorthRewrite(live.segment().size());
+    return live.journalBytes() < room
         // The limit on a listing's size can only be checked against the whole of it.
         && !live.segment().isLarge(doc)
         && patches.depth(doc, live.patched()) < MAX_DEPTH

@@ -32,6 +32,7 @@ import tessera.index.search.answer.HitWriter;
 import tessera.index.updates.Deletes;
 import tessera.index.updates.PatchIndex;
 import tessera.index.updates.PatchSet;
+import tessera.index.updates.Patches;
 import tessera.index.write.SegmentMerger;
 
 class PatchesTest {
@@ -103,6 +104,13 @@ class PatchesTest {
       assertThat(column.removeInRange(batch, batch.length, low, high))
           .isEqualTo(values.length - inside.length);
     }
+  }
+
+  @Test
+  void aSegmentOfAnySizeIsWorthARewriteLongBeforeItsStampsRunOut() {
+    assertThat(PatchPolicy.journalBytesWorthRewrite(1_000_000)).isEqualTo(128_000_000);
+    assertThat(3 * PatchPolicy.journalBytesWorthRewrite(1 << 30))
+        .isLessThan(Patches.journalBytes(Integer.MAX_VALUE));
   }
 
   @Test

@@ -109,6 +109,12 @@ final class ChannelFile implements Disk.File {
     FileCalls.run(path, () -> channel.force(false));
   }
 
+  /** Each descriptor is told of a failure, so waiting on this one hides none from a sync. */
+  @Override
+  public void writeBack(long from, long to) {
+    DirectReads.writeBack(directDescriptor.get(), from, to);
+  }
+
   @Override
   public void close() {
     DirectReads.close(directDescriptor.getAndSet(DirectReads.NO_DESCRIPTOR));

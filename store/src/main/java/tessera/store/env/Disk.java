@@ -87,6 +87,12 @@ public interface Disk {
     void sync();
 
     /**
+     * Has the disk begin on a range that has been written, once all before it has been sent. It
+     * makes nothing durable, and leaves any failure for the next sync.
+     */
+    default void writeBack(long from, long to) {}
+
+    /**
      * Makes the next sync write these bytes, which an earlier process left. If its sync of them
      * failed, Linux keeps them in the cache as if they were on the disk, and later syncs succeed
      * without them.

@@ -11,11 +11,13 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
@@ -48,6 +50,10 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final ScheduledThreadPoolExecutor timers;
   private final Map<Lane, ThreadPoolExecutor> lanes = new EnumMap<>(Lane.class);
   private final Set<Thread> flushing = ConcurrentHashMap.newKeySet();
+
+  /** The callbacks of flushes' jobs, which the loop takes before its next task. */
+  private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
+
   private final long indexMemoryBytes;
   private final Consumer<Throwable> fatal;
 
@@ -71,11 +77,12 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     timers = new ScheduledThreadPoolExecutor(1, threads(name + "-timer"), (_, _) -> {});
     timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     for (Lane lane : Lane.values()) {
-      lanes.put(lane, pool(name + "-" + lane.name().toLowerCase(Locale.ROOT), workers(lane)));
+      ThreadFactory named = threads(name + "-" + lane.name().toLowerCase(Locale.ROOT));
+      lanes.put(lane, new WorkerPool(workers(lane), named));
     }
   }
 
-  /** The most threads of a lane. They start when needed and end when idle. */
+  /** The most threads of a lane. */
   private static int workers(Lane lane) {
     int cores = Runtime.getRuntime().availableProcessors();
     return switch (lane) {
@@ -84,20 +91,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
       case FLUSH -> Math.max(2, cores);
       case MERGE -> 16;
     };
-  }
-
-  private static ThreadPoolExecutor pool(String name, int workers) {
-    var pool =
-        new ThreadPoolExecutor(
-            workers,
-            workers,
-            30,
-            SECONDS,
-            new LinkedBlockingQueue<>(),
-            threads(name),
-            (_, _) -> {});
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
   }
 
   private static ThreadFactory threads(String name) {
@@ -143,7 +136,18 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    loop.execute(guarded(task));
+    loop.execute(
+        () -> {
+          for (Runnable first; (first = urgent.poll()) != null; ) {
+            runGuarded(first);
+          }
+          runGuarded(task);
+        });
+  }
+
+  private void executeFirst(Runnable task) {
+    urgent.add(task);
+    execute(() -> {});
   }
 
   @Override
@@ -155,8 +159,23 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   public <T> void offload(
       Lane lane, Callable<T> job, Consumer<T> done, Consumer<Exception> failed) {
     Callable<T> watched = lane == Lane.FLUSH ? () -> flush(job) : job;
-    Runnable work = () -> execute(Loop.callbackAfter(watched, done, failed));
+    Consumer<Runnable> handBack = lane == Lane.FLUSH ? holdPlace() : this::execute;
+    Runnable work = () -> handBack.accept(Loop.callbackAfter(watched, done, failed));
     Objects.requireNonNull(lanes.get(lane)).execute(guarded(work));
+  }
+
+  /**
+   * Keeps a place in the loop's queue for a job's callback, which a flush's next step would
+   * otherwise spend behind thousands of requests. It passes only tasks that came after the job, as
+   * it would if the job had taken no time.
+   */
+  private Consumer<Runnable> holdPlace() {
+    var callback = new CompletableFuture<Runnable>();
+    execute(
+        () -> {
+          var _ = callback.thenAccept(this::executeFirst);
+        });
+    return callback::complete;
   }
 
   private <T> T flush(Callable<T> job) throws Exception {
@@ -180,15 +199,17 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   }
 
   private Runnable guarded(Runnable task) {
-    return () -> {
-      try {
-        if (!loop.isShutdown()) {
-          task.run();
-        }
-      } catch (Throwable error) {
-        fatal.accept(error);
+    return () -> runGuarded(task);
+  }
+
+  private void runGuarded(Runnable task) {
+    try {
+      if (!loop.isShutdown()) {
+        task.run();
       }
-    };
+    } catch (Throwable error) {
+      fatal.accept(error);
+    }
   }
 
   /**

@@ -18,6 +18,9 @@ import tessera.store.memory.MemoryBudget;
  * derived from it. A job may use it only under a {@link FileLease}.
  */
 public final class DataFile {
+  private static final long SYNC_STEP_BYTES = 8 << 20;
+  private static final long WRITE_BACK_BYTES = 1 << 20;
+
   private final String name;
   private final Disk.File file;
   private final FileSyncer syncer;
@@ -98,6 +101,20 @@ public final class DataFile {
     write(offset, MemorySegment.ofArray(bytes));
   }
 
+  /**
+   * Writes the next bytes of a file that is filled from its start. A sync of the log may have to
+   * wait for all that the disk has been given, so it gets the file in small steps, one at a time.
+   */
+  public void append(long offset, MemorySegment bytes) {
+    write(offset, bytes);
+    long end = offset + bytes.byteSize();
+    if (end / SYNC_STEP_BYTES > offset / SYNC_STEP_BYTES) {
+      sync();
+    } else if (end / WRITE_BACK_BYTES > offset / WRITE_BACK_BYTES) {
+      file.writeBack(offset - offset % WRITE_BACK_BYTES, end - end % WRITE_BACK_BYTES);
+    }
+  }
+
   /** Puts right bytes that readers may have seen wrong. */
   public void repair(long offset, byte[] bytes) {
     repairMarkers.incrementAndGet();
@@ -150,7 +167,7 @@ public final class DataFile {
 
   /** The same, for all that may have come after the last good sync of a file filled in steps. */
   public void writeEndAgain() {
-    writeAgain(Math.max(0, length() - 2 * FileOutput.SYNC_STEP_BYTES), length());
+    writeAgain(Math.max(0, length() - 2 * SYNC_STEP_BYTES), length());
   }
 
   /** The file, mapped at the length that it had when this was first called. */

@@ -8,9 +8,6 @@ import java.util.zip.CRC32C;
 
 /** Fills a new file from its start, keeping its checksum. */
 public final class FileOutput extends OutputStream {
-  /** A sync of the log may have to wait for all that is dirty on its disk, so little may be. */
-  public static final long SYNC_STEP_BYTES = 8 << 20;
-
   private static final int BUFFER_BYTES = 128 << 10;
 
   private final DataFile file;
@@ -20,7 +17,6 @@ public final class FileOutput extends OutputStream {
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int buffered;
   private long writtenBytes;
-  private long syncedBytes;
 
   /** A write throws {@link CancellationException} once {@code cancelled} holds. */
   public FileOutput(DataFile file, BooleanSupplier cancelled) {
@@ -67,14 +63,10 @@ public final class FileOutput extends OutputStream {
       return;
     }
     beforeWrite.run();
-    file.write(writtenBytes, MemorySegment.ofArray(buffer).asSlice(0, buffered));
+    file.append(writtenBytes, MemorySegment.ofArray(buffer).asSlice(0, buffered));
     crc.update(buffer, 0, buffered);
     writtenBytes += buffered;
     buffered = 0;
-    if (writtenBytes - syncedBytes >= SYNC_STEP_BYTES) {
-      file.sync();
-      syncedBytes = writtenBytes;
-    }
   }
 
   /** Flushes, and describes all that has been written. */

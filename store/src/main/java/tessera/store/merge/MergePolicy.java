@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tessera.index.segment.LiveSegment;
+import tessera.index.segment.PatchPolicy;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
 import tessera.store.segment.StoredSegment;
@@ -82,9 +83,6 @@ record MergePolicy(
       long outputBytes,
       long excessPatchBytes,
       boolean busy) {
-    /** A journal of about two patches a listing is worth a rewrite of its segment. */
-    private static final long PATCH_BYTES_PER_LISTING = 128;
-
     static Candidate of(StoredPart part, DeletedBytes weights, DiskSpace space, boolean busy) {
       long sizeBytes = part.part().lengthBytes();
       long liveBytes = sizeBytes;
@@ -92,7 +90,8 @@ record MergePolicy(
       if (part instanceof StoredSegment segment) {
         LiveSegment live = segment.live();
         liveBytes = weights.liveBytes(segment);
-        excessPatchBytes = live.journalBytes() - PATCH_BYTES_PER_LISTING * live.segment().size();
+        excessPatchBytes =
+            live.journalBytes() - PatchPolicy.journalBytesWorthRewrite(live.segment().size());
       }
       long outputBytes = liveBytes == 0 ? 0 : liveBytes + space.mergedBytesOf(part.journalBytes());
       return new Candidate(part.id(), sizeBytes, liveBytes, outputBytes, excessPatchBytes, busy);
@@ -112,6 +111,14 @@ record MergePolicy(
         floorBytes,
         maxInputBytes,
         Long.MAX_VALUE);
+  }
+
+  /**
+   * The most that one merge of segments may retire. Its output is loaded beside its inputs, so in a
+   * large index it is kept to a fifth of the whole.
+   */
+  static long mostInputBytesOf(long indexBytes) {
+    return Math.clamp(indexBytes / 5, 6L << 30, 12L << 30);
   }
 
   MergePolicy withRoom(long sizeBytes) {

@@ -36,7 +36,6 @@ import tessera.store.space.DiskSpace.Reservation;
 
 /** A primary's merges. They read committed parts only, so no truncation can undercut one. */
 public final class MergeScheduler {
-  private static final long MAX_SEGMENT_INPUT_BYTES = 6L << 30;
   private static final long MAX_KEYS_INPUT_BYTES = 1L << 30;
   private static final long RUN_FLOOR_BYTES = 1 << 10;
   private static final int MAX_LOG_FILES_OF_RUNS = 2;
@@ -99,8 +98,8 @@ public final class MergeScheduler {
     spacing.review(pinnedLimitBytes, bytesOf(committed.allSegments()));
     long floorBytes = Math.max(1, context.tuning().inlineMergeBytes() / 64);
     long allowedBytes = pinnedLimitBytes / 4;
-    MergePolicy ofSegments =
-        policy(floorBytes, allowedBytes, MAX_SEGMENT_INPUT_BYTES, committed.allSegments());
+    long mostBytes = MergePolicy.mostInputBytesOf(bytesOf(committed.allSegments()));
+    MergePolicy ofSegments = policy(floorBytes, allowedBytes, mostBytes, committed.allSegments());
     boolean bulk =
         bulkLoadDetector.isBulk(
             tail.staged().listings(), tail.changedListings(), context.jobs().nanos());

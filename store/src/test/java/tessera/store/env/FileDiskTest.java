@@ -41,6 +41,20 @@ class FileDiskTest {
   }
 
   @Test
+  void writingBackChangesNoByteEvenPastFourGibibytes() {
+    long offset = 5L << 30;
+    MemorySegment read = MemorySegment.ofArray(new byte[100_000]);
+    try (Disk.File file = disk.create("large")) {
+      file.write(offset, bytes(100_000));
+      file.writeBack(offset, offset + 200_000);
+      file.sync();
+      file.read(offset, read);
+      assertThat(file.length()).isEqualTo(offset + 100_000);
+    }
+    assertThat(read.mismatch(bytes(100_000))).isEqualTo(-1);
+  }
+
+  @Test
   void aCopyOutlastsItsFilesAndAnEarlierTryThatWasCutShort() throws IOException {
     byte[] log = new byte[100_001];
     log[3] = log[70_000] = 1;

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tessera.store.env.Loop.Lane;
@@ -50,6 +53,29 @@ class ThreadLoopTest {
         Lane.SYNC, () -> 1, _ -> events.add(Thread.currentThread().getName()), events::add);
     assertThat(next()).isEqualTo("test-loop-1");
     release.countDown();
+  }
+
+  @Test
+  void aFlushsCallbackPassesOnlyTheTasksThatCameAfterItsJob() throws Exception {
+    var mayEnd = new CountDownLatch(1);
+    var mayGoOn = new Semaphore(0);
+    var worker = new CompletableFuture<Thread>();
+    loop.execute(mayGoOn::acquireUninterruptibly);
+    loop.execute(() -> events.add("earlier"));
+    loop.offload(
+        Lane.FLUSH,
+        () -> mayEnd.await(20, SECONDS) && worker.complete(Thread.currentThread()),
+        _ -> events.add("callback"),
+        events::add);
+    loop.execute(() -> events.add("later"));
+
+    mayEnd.countDown();
+    while (worker.get().getState() == Thread.State.RUNNABLE) {
+      Thread.sleep(1);
+    }
+    mayGoOn.release();
+
+    assertThat(List.of(next(), next(), next())).containsExactly("earlier", "callback", "later");
   }
 
   @Test

@@ -47,6 +47,19 @@ class MergePolicyTest {
   }
 
   @Test
+  void onlyALargeIndexMergesPartsOfFourGibibytes() {
+    List<Candidate> parts = parts(3, 4L << 30);
+
+    assertThat(forIndexOf(20L << 30).choose(parts)).isEmpty();
+    assertThat(forIndexOf(60L << 30).choose(parts)).containsExactly(parts);
+    assertThat(forIndexOf(600L << 30).choose(parts(3, 7L << 30))).isEmpty();
+  }
+
+  private static MergePolicy forIndexOf(long sizeBytes) {
+    return new MergePolicy(8, 16 << 10, MergePolicy.mostInputBytesOf(sizeBytes)).forSearches(1);
+  }
+
+  @Test
   void aHeavyStreamIsMergedWiderAndKeepsMoreOfItsDeletesUntilItEases() {
     MergePolicy base = new MergePolicy(8, 16 << 10, 6L << 30);
     List<Candidate> large = parts(5, 100 << 20);

@@ -135,10 +135,11 @@ public final class EpochWriter extends LogWriter {
 
   @Override
   public long meanListingBytes() {
-    return builders.all().stream()
-        .mapToLong(builder -> builder.report().meanListingBytes())
-        .max()
-        .orElseGet(super::meanListingBytes);
+    long most = super.meanListingBytes();
+    for (var builder : builders.all()) {
+      most = Math.max(most, builder.report().meanListingBytes());
+    }
+    return most;
   }
 
   @Override

@@ -73,6 +73,9 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   private long lastRequestNanos;
   private long offersFittedNanos;
 
+  /** As of the last commit, since every request asks for it. */
+  private long meanListingBytes;
+
   /** Its group gets one in so many {@code partitions} of the cluster's writes. */
   LogWriter(
       StoreContext context, LogTail tail, SnapshotRegistry kept, BlobStore blobs, int partitions) {
@@ -85,6 +88,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     this.sweeper = new VersionSweeper(context, tail, this::advance);
     this.bulkFlusher = new BulkFlusher(context, tail, blobs, this::servedMillis, this::advance);
     this.floorKeeper = new VersionFloorKeeper(context, sweeper);
+    measureListings();
     context.jobs().after(TICK, this::tick);
   }
 
@@ -134,13 +138,17 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   @Override
   public long meanListingBytes() {
+    return meanListingBytes;
+  }
+
+  private void measureListings() {
     long bytes = 0;
     long listings = 0;
     for (StoredSegment stored : tail.committed().segments()) {
       bytes += stored.live().segment().sizeBytes();
       listings += stored.live().segment().size();
     }
-    return bytes / Math.max(1, listings);
+    meanListingBytes = bytes / Math.max(1, listings);
   }
 
   @Override
@@ -290,6 +298,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   /** The store has committed further records. */
   public void onCommit() {
+    measureListings();
     release();
     planMerges();
     advance();

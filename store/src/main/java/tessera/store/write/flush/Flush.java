@@ -57,8 +57,8 @@ public final class Flush {
   /** The most bytes of listings for one of its segments, unless there would be too many. */
   private static final long SEGMENT_BYTES = 2 << 20;
 
-  private static final int USUAL_BUILDERS = 4;
-  private static final int LINES_PER_LOOK_UP = 512;
+  private static final int USUAL_BUILDERS = 6;
+  private static final int LINES_PER_LOOK_UP = 256;
   private static final int KEYS_PER_LOOK_UP = 512;
   public static final int MAX_JOBS = 8;
 
@@ -127,13 +127,16 @@ public final class Flush {
 
   /** Whether its look-ups are too short to be worth waking a thread for each. */
   boolean isSmall() {
-    return lines.size() <= LINES_PER_LOOK_UP;
+    return lines.size() <= 2 * LINES_PER_LOOK_UP;
   }
 
   /** The jobs that find where each line's id is live and which keys are known. They may overlap. */
   List<Callable<Found>> lookUps() {
     List<Callable<Found>> jobs = new ArrayList<>();
-    int count = Math.min(MAX_JOBS, Math.ceilDiv(lines.size(), LINES_PER_LOOK_UP));
+    int count =
+        isSmall()
+            ? Math.min(1, lines.size())
+            : Math.min(MAX_JOBS, lines.size() / LINES_PER_LOOK_UP);
     for (int i = 0; i < count; i++) {
       int share = i;
       jobs.add(
@@ -260,7 +263,7 @@ public final class Flush {
   private int segmentCount() {
     long sizeBytes = listings.sizeBytes();
     long forSpeed =
-        sizeBytes <= SPLIT_BYTES ? 1 : Math.clamp(sizeBytes / (2 * SPLIT_BYTES), 2, USUAL_BUILDERS);
+        sizeBytes <= SPLIT_BYTES ? 1 : Math.clamp(sizeBytes / SPLIT_BYTES, 2, USUAL_BUILDERS);
     return (int) Math.max(forSpeed, Math.ceilDiv(sizeBytes, SEGMENT_BYTES));
   }
 
