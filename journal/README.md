@@ -116,6 +116,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Synonyms that change at one snapshot](synonyms.md)
 - [Corrections and suggestions](suggestions.md)
 - [Words by field, phrases and negation](words-by-field.md)
+- [Searching some fields: `in`](chosen-fields.md)
+- [More languages](more-languages.md)
 - [A scope, within which the fallbacks are counted](scope.md)
 - [Relevance without statistics](relevance.md)
 - [Ramps, candidates and another engine's hits](ranking-by-values.md)

@@ -43,6 +43,7 @@ positions or indexed pairs of neighbours are the next step.
 
 ## `in` is not built
 
+[It has been since](chosen-fields.md).
 It would keep `q` itself to some fields. Near matches are graded from bitmaps of whole lists, so reading stored text there means reading every holder of every word.
 Filtering afterwards is cheap but wrong under `most`: a listing with a word in another field would be dropped, and one without that word kept. It needs lists by field.
 Until then `words` of a field does it for exact words, with only that field's stop words and stems. Another language's stop words still apply to `q`.

@@ -387,7 +387,7 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
       for (TextPiece piece : pieces) {
         folded.point(piece);
         Plurals.hiddenStart(piece.typed()).ifPresent(written);
-        if (hasSixthRules()) {
+        if (hasSixthRules() && JoinedWords.isArabic(piece.text())) {
           JoinedWords.withoutArticle(piece.text()).forEach(written);
         }
       }

@@ -15,7 +15,7 @@ import tessera.index.text.TextPiece.Kind;
  */
 final class GroupedCodes {
   /** Fewer are as often two measures side by side. */
-  private static final int MIN_DIGITS = 7;
+  private static final int MIN_DIGITS = 6;
 
   private static final int MAX_CHARS = 20;
   private static final int MAX_GROUPS = 8;
@@ -25,19 +25,29 @@ final class GroupedCodes {
   private static final int MAX_QUERY_PIECES = 32;
 
   /** A range of pieces as one word. */
-  record Code(int from, int to, String word, int digits) {}
+  record Code(int from, int to, String word, int digits) {
+    /** Six bare digits are mostly sizes, as in "36 38 40". */
+    boolean isIndexed() {
+      return word.length() > MIN_DIGITS;
+    }
+  }
 
   private GroupedCodes() {}
 
   static void index(
       TextPassage folded, List<TextPiece> pieces, WordLimit limit, Consumer<String> words) {
+    if (Ascii.countDigits(folded.text) < MIN_DIGITS) {
+      return;
+    }
     forEach(
         pieces,
         MIN_DIGITS,
         limit::lasts,
         code -> {
-          folded.point(pieces.get(code.from).start(), pieces.get(code.to - 1).end());
-          words.accept(Plurals.fold(code.word));
+          if (code.isIndexed()) {
+            folded.point(pieces.get(code.from).start(), pieces.get(code.to - 1).end());
+            words.accept(Plurals.fold(code.word));
+          }
         });
   }
 
@@ -51,7 +61,8 @@ final class GroupedCodes {
           MIN_DIGITS,
           () -> true,
           code -> {
-            if (!pieces.subList(code.from, code.to - 1).stream().allMatch(TextPiece::isLinked)) {
+            if (code.isIndexed()
+                && !pieces.subList(code.from, code.to - 1).stream().allMatch(TextPiece::isLinked)) {
               words.add(Plurals.fold(code.word));
             }
           });
@@ -81,11 +92,10 @@ final class GroupedCodes {
 
   private static void forEach(
       List<TextPiece> pieces, int leastDigits, BooleanSupplier goesOn, Consumer<Code> codes) {
-    if (pieces.size() < 2
-        || pieces.stream().mapToInt(piece -> Ascii.countDigits(piece.text())).sum() < leastDigits) {
-      return;
-    }
     for (int from = 0; from < pieces.size() - 1 && goesOn.getAsBoolean(); from++) {
+      if (digitsOfRun(pieces, from) < leastDigits) {
+        continue;
+      }
       String word = groupOf(pieces.get(from));
       int end = word.isEmpty() ? from : Math.min(pieces.size(), from + MAX_GROUPS);
       for (int next = from + 1;
@@ -102,6 +112,16 @@ final class GroupedCodes {
         }
       }
     }
+  }
+
+  /** No code that starts at a piece has more. This rules most pieces out. */
+  private static int digitsOfRun(List<TextPiece> pieces, int from) {
+    int digits = Ascii.countDigits(pieces.get(from).text());
+    int end = Math.min(pieces.size(), from + MAX_GROUPS);
+    for (int next = from + 1; next < end && goOn(pieces.get(next - 1), pieces.get(next)); next++) {
+      digits += Ascii.countDigits(pieces.get(next).text());
+    }
+    return digits;
   }
 
   /** No rule reaches across a space between two letters: see {@link Stretches}. */

@@ -1,5 +1,6 @@
 package tessera.index.text;
 
+import com.ibm.icu.text.UnicodeSet;
 import java.util.regex.Pattern;
 
 /**
@@ -8,12 +9,12 @@ import java.util.regex.Pattern;
  * comma. They are read before folding, from analysis 6 on.
  */
 final class MeasureSigns {
-  private static final String ALL = "\u00b5\u03bc\u2126ΩωхХχΧ٫٬";
+  private static final UnicodeSet ALL = new UnicodeSet("[\u00b5\u03bc\u2126ΩωхХχΧ٫٬]").freeze();
 
   private static final Pattern SIGN =
       Pattern.compile(
           "(?<micro>(?<!\\p{L})[\u00b5\u03bc](?=[A-Za-z\u2126Ω]))"
-              + "|(?<ohm>(?<=\\d\\s?[kKmM\u00b5\u03bc]?\\s?)[\u2126Ωω](?!\\p{L}))"
+              + "|(?<ohm>(?<=\\d[\\s-]?[kKmM\u00b5\u03bc]?\\s?)[\u2126Ωω](?!\\p{L}))"
               + "|(?<times>(?<=\\d(?:\\s?(?:[сcмm]?[мm]|\"))?\\s?)[хХχΧ](?=\\s?\\d))"
               + "|(?<=\\d)(?:(?<point>٫)|٬)(?=\\d)",
           Pattern.UNICODE_CHARACTER_CLASS);
@@ -21,7 +22,7 @@ final class MeasureSigns {
   private MeasureSigns() {}
 
   static TextPassage read(TextPassage text) {
-    return text.text.chars().noneMatch(c -> c >= 0x80 && ALL.indexOf(c) >= 0)
+    return ALL.containsNone(text.text)
         ? text
         : text.replaceAll(
             SIGN,

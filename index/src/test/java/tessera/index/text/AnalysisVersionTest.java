@@ -32,7 +32,7 @@ class AnalysisVersionTest {
           5,
           1_666_344_228_793_386L,
           6,
-          1_666_184_439_846_036L);
+          1_665_905_443_757_636L);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
