@@ -62,6 +62,7 @@ final class Call {
   private final BlockingQueue<Try> ended = new LinkedBlockingQueue<>();
   private final Set<NodeState> tried = new HashSet<>();
   private final Backoff backoff = new Backoff();
+  private String text = "";
   private int failures;
   private boolean shed;
   private long hedgeAfterNanos = Long.MAX_VALUE;
@@ -89,6 +90,13 @@ final class Call {
 
   static Call read(Cluster cluster, Request request) {
     return new Call(cluster, request, Kind.READ, cluster.timeouts.read(), cluster.timeouts.hedge());
+  }
+
+  /** A read that prefers the node of its text, unless that is empty. */
+  static Call search(Cluster cluster, Request request, String text) {
+    Call call = read(cluster, request);
+    call.text = text;
+    return call;
   }
 
   /**
@@ -248,7 +256,10 @@ final class Call {
   }
 
   private Optional<NodeState> choose(Set<NodeState> except) {
-    return kind == Kind.WRITE ? cluster.nodes.forWrite(except) : cluster.nodes.forRead(except);
+    if (kind == Kind.WRITE) {
+      return cluster.nodes.forWrite(except);
+    }
+    return text.isEmpty() ? cluster.nodes.forRead(except) : cluster.nodes.forText(text, except);
   }
 
   private void send(NodeState node) {

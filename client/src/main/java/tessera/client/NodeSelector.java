@@ -1,6 +1,7 @@
 package tessera.client;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,9 +9,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import tools.jackson.databind.JsonNode;
 
@@ -18,6 +21,9 @@ import tools.jackson.databind.JsonNode;
 final class NodeSelector {
   /** The cluster lists a dead node until it is removed, but it is not worth checking for ever. */
   private static final long LONG_GONE_MILLIS = 120_000;
+
+  /** A text keeps to its node while that costs no more than so many times what another does. */
+  private static final double COST_FOR_TEXT = 1.5;
 
   private final Set<String> seeds;
   private volatile List<NodeState> all;
@@ -72,6 +78,27 @@ final class NodeSelector {
       }
     }
     all = List.copyOf(after.values());
+  }
+
+  /**
+   * The node that remembers a text's matches, by rendezvous hashing, so that every client has the
+   * same. While that costs much more than another, a growing share of its texts go elsewhere.
+   */
+  Optional<NodeState> forText(String text, Set<NodeState> except) {
+    Optional<NodeState> any = forRead(except);
+    long seed = (long) text.toLowerCase(Locale.ROOT).hashCode() << Integer.SIZE;
+    NodeState own =
+        bestTier(except).stream()
+            .filter(node -> !node.primary)
+            .max(
+                comparingLong(
+                    node -> new SplittableRandom(seed + node.address.hashCode()).nextLong()))
+            .orElse(null);
+    if (any.isEmpty() || own == null) {
+      return any;
+    }
+    double odds = Math.pow(COST_FOR_TEXT * any.get().cost() / own.cost(), 2);
+    return ThreadLocalRandom.current().nextDouble() < odds ? Optional.of(own) : any;
   }
 
   /** Draws two, and takes each with odds that fall with the square of its cost. */

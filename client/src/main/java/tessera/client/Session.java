@@ -41,7 +41,7 @@ public sealed class Session permits Tessera {
   }
 
   public Page search(Query query) {
-    return new Page(read(query, terms -> fetch(Request.search(terms.toString()))));
+    return new Page(read(query, this::fetchPage));
   }
 
   /**
@@ -283,6 +283,11 @@ public sealed class Session permits Tessera {
 
   private JsonNode fetch(Request request) {
     return Call.read(cluster, request).run().json();
+  }
+
+  private JsonNode fetchPage(Query terms) {
+    String text = terms.members().path("q").asString("");
+    return Call.search(cluster, Request.search(terms.toString()), text).run().json();
   }
 
   private JsonNode fetchListing(String id, Query terms) {
