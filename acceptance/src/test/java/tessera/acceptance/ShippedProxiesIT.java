@@ -25,16 +25,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
@@ -153,32 +151,45 @@ class ShippedProxiesIT {
     }
   }
 
-  /** A node's answers name its clock. */
   @Test
   void haproxySendsEachTextToOneNode() throws Exception {
     var _ = standby();
     try (Proxy proxy = shipped(Kind.HAPROXY)) {
-      Map<Integer, Set<String>> nodesByText = new HashMap<>();
-      for (int i = 0; i < 120; i++) {
-        int text = i / 4;
-        HttpRequest search =
-            i % 2 == 0
-                ? request(proxy, "GET", "/v1/search?q=w" + text, "")
-                : request(proxy, "POST", "/v1/search", "{\"limit\":1,\"q\":\"W" + text + "\"}");
-        String clock =
-            http.send(search, BodyHandlers.discarding())
-                .headers()
-                .firstValue("Tessera-Clock")
-                .orElseThrow();
-        nodesByText.computeIfAbsent(text, _ -> new HashSet<>()).add(clock.replaceAll("=.*", ""));
-      }
-      // A health check may take a node out meanwhile, and a search still counts just after its end.
-      assertThat(nodesByText.values())
-          .filteredOn(nodes -> nodes.size() == 1)
-          .hasSizeGreaterThan(15);
-      assertThat(nodesByText.values().stream().flatMap(Set::stream).distinct())
+      // A health check may take a node out meanwhile, so some of one text's may go to another.
+      assertThat(searchesByNode(proxy, _ -> "kettle")).anyMatch(count -> count > 25);
+      assertThat(searchesByNode(proxy, i -> "kettle" + i))
+          .filteredOn(count -> count > 0)
           .hasSizeGreaterThan(1);
     }
+  }
+
+  /** Of 40 that it sends, by either method. */
+  private static List<Long> searchesByNode(Proxy proxy, IntFunction<String> text) throws Exception {
+    List<Long> before = searchCounts();
+    for (int i = 0; i < 20; i++) {
+      succeed(proxy, "GET", "/v1/search?q=" + text.apply(i), "");
+      succeed(
+          proxy, "POST", "/v1/search", "{\"limit\":%d,\"q\":\"%s\"}".formatted(i, text.apply(i)));
+    }
+    List<Long> after = searchCounts();
+    return IntStream.range(0, after.size()).mapToObj(i -> after.get(i) - before.get(i)).toList();
+  }
+
+  private static List<Long> searchCounts() throws IOException {
+    List<Long> counts = new ArrayList<>();
+    for (LocalProcess node : cluster.nodes()) {
+      try (var client = new NodeClient(node.address().http(), cluster.security().credentials())) {
+        counts.add(
+            client
+                .metrics()
+                .text()
+                .lines()
+                .filter(line -> line.matches("tessera_requests_total.*route=\"search\".*"))
+                .mapToLong(line -> (long) Double.parseDouble(line.replaceAll(".* ", "")))
+                .sum());
+      }
+    }
+    return counts;
   }
 
   /** The pause catches writes between their commit and their answer, and the death drops them. */
