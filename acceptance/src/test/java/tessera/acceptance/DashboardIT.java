@@ -30,6 +30,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.logging.LogType;
 import tessera.bench.cluster.Await;
 import tessera.bench.cluster.LocalCluster;
+import tessera.bench.cluster.LocalProcess;
 import tessera.bench.cluster.Security;
 import tessera.client.NodeClient;
 
@@ -64,6 +65,7 @@ class DashboardIT {
     Path secrets = directory.resolve("secrets");
     tessera(0, "secrets", "create", secrets);
     tessera(0, "secrets", "add", secrets, "web", "--role=search", "--scope={\"brand\": \"Acme\"}");
+    tessera(0, "secrets", "add", secrets, "slow", "--role=search", "--rate=3");
     var security = Security.of(secrets);
     try (var cluster =
             LocalCluster.create(directory.resolve("c"), 2, Testbed.limits(15, 300, 0), security);
@@ -74,6 +76,8 @@ class DashboardIT {
 
       browser.get("https://" + client.address() + "/");
       Await.until("the login", PATIENCE, () -> browser.findElement(By.id("key")).isDisplayed());
+      await("#health", List.of("Needs an API key")::equals);
+      assertThat(contrastOfTheBadge()).isGreaterThan(4.5);
       String key = tessera(0, "secrets", "key", secrets, "search").strip();
       type("key", "\u201c" + key + "\u201d" + Keys.ENTER);
       await("#login-note", notes -> notes.getFirst().contains("curly quote"));
@@ -117,6 +121,18 @@ class DashboardIT {
       type("key", "mistyped" + Keys.ENTER);
       await("#login-note", notes -> notes.getFirst().contains("no such key"));
       assertThat(browser.findElement(By.id("panels")).isDisplayed()).isTrue();
+      browser.findElement(By.id("cancel")).click();
+      assertThat(browser.findElement(By.id("login")).isDisplayed()).isFalse();
+      browser.findElement(By.cssSelector("#troubles button")).click();
+      await("#login-note", notes -> notes.getFirst().contains("admin key"));
+      browser.findElement(By.id("key")).clear();
+      type("key", tessera(0, "secrets", "key", secrets, "slow").strip() + Keys.ENTER);
+      await("#login[hidden]", forms -> !forms.isEmpty());
+      browser.navigate().refresh();
+      await("#hits li", hits -> !hits.isEmpty());
+      await("#troubles button", buttons -> !buttons.isEmpty());
+      browser.findElement(By.cssSelector("#troubles button")).click();
+      await("#login-note", notes -> notes.getFirst().contains("admin key"));
       browser.findElement(By.id("key")).clear();
       type("key", tessera(0, "secrets", "key", secrets, "web").strip() + Keys.ENTER);
       await("#login-note", notes -> notes.getFirst().contains("may not read"));
@@ -125,6 +141,7 @@ class DashboardIT {
       browser.findElement(By.cssSelector("#troubles button")).click();
       await("#login-note", notes -> notes.getFirst().contains("admin key"));
       type("key", tessera(0, "secrets", "key", secrets, "admin").strip() + Keys.ENTER);
+      await("#login[hidden]", forms -> !forms.isEmpty());
       browser.findElement(By.cssSelector("#troubles button")).click();
       await("#tree-note", notes -> notes.getFirst().startsWith("2 of 2"));
       Eventually.holds(
@@ -241,6 +258,8 @@ class DashboardIT {
       browser.findElement(By.cssSelector("#suggestions [value='red kettle']")).click();
       assertThat(browser.getCurrentUrl()).endsWith("?q=red+kettle");
       await("#facets [title=Acme]", List.of("Acme")::equals);
+      browser.findElement(By.cssSelector("#profile summary")).click();
+      await("#stages li", lines -> lines.toString().matches(".*match[\\d,.]+ µs.*segments \\d.*"));
       await("#tree .lag", lags -> lags.size() == 3);
       WebElement tree = browser.findElement(By.cssSelector(".scroll:has(#tree)"));
       assertThat(tree.getDomProperty("scrollWidth")).isEqualTo(tree.getDomProperty("clientWidth"));
@@ -314,12 +333,24 @@ class DashboardIT {
       Eventually.holds(() -> assertThat(client.search("{}").isOk()).isFalse());
       browser.navigate().refresh();
       await("#health.bad", badges -> !badges.isEmpty());
+      // As with a second window, or hung coordinators.
+      browser.executeScript(
+          """
+          const quick = fetch;
+          fetch = (path, options) => new Promise((go) => setTimeout(go, path === "/v1/cluster" ? 1500 : 0)).then(() => quick(path, options));""");
       for (int look = 0; look < 10; look++) {
         assertThat(browser.findElement(By.cssSelector("#health.bad")).getText())
             .startsWith("Partition 1 has no builder");
         assertThat(browser.findElements(By.cssSelector(".stale"))).isEmpty();
-        Thread.sleep(400);
+        Thread.sleep(800);
       }
+
+      await("#troubles li", lines -> lines.toString().matches("(.*last heard){2}.*"));
+      for (LocalProcess coordinator : cluster.coordinators()) {
+        coordinator.kill();
+      }
+      await("#troubles li", lines -> lines.toString().matches("(.*coordinator at){3}.*"));
+      Eventually.holds(() -> assertThat(client.cluster().json().path("nodes")).hasSize(6));
     }
   }
 
@@ -333,6 +364,17 @@ class DashboardIT {
                 """
                     .formatted(n, brands.get(n % 3), 100 - n))
         .collect(joining());
+  }
+
+  /** By the formula of the Web Content Accessibility Guidelines. */
+  private double contrastOfTheBadge() {
+    String script =
+        """
+        const light = (colour) => colour.match(/\\d+/g).map((value) => ((value / 255 + 0.055) / 1.055) ** 2.4)
+          .reduce((sum, value, i) => sum + value * [0.2126, 0.7152, 0.0722][i], 0.05);
+        const ratio = light(getComputedStyle(health).color) / light(getComputedStyle(document.body).backgroundColor);
+        return Math.max(ratio, 1 / ratio);""";
+    return ((Number) browser.executeScript(script)).doubleValue();
   }
 
   private void tick(String label) {

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
 import tessera.cluster.net.Address;
@@ -21,7 +22,6 @@ public final class Shop implements AutoCloseable {
   private static final int LOAD_BATCH = 2000;
   private static final int CHANGE_BATCH = 50;
   private static final Duration CHANGE_INTERVAL = Duration.ofMillis(100);
-  private static final Duration WRITE_PATIENCE = Duration.ofMinutes(2);
   private static final int BAR_WIDTH = 30;
 
   private final List<NodeClient> nodes;
@@ -99,7 +99,7 @@ public final class Shop implements AutoCloseable {
         curl -s 'http://%4$s/v1/listings/mine?fresh=true'
 
         # Export every match from one snapshot.
-        curl -s http://%4$s/v1/export -H 'Content-Type: application/json' -d '{"q": "vintage blue tin robot", "fields": ["title", "price"]}'
+        curl -s http://%1$s/v1/export -H 'Content-Type: application/json' -d '{"q": "vintage blue tin robot", "fields": ["title", "price"]}'
 
         # See which node is the primary.
         curl -s http://%1$s/v1/cluster
@@ -111,28 +111,27 @@ public final class Shop implements AutoCloseable {
         nodes.stream().map(NodeClient::address).toArray());
   }
 
-  /** Tries the nodes in turn under one key, so that the demo outlives a node being killed. */
+  /** Tries the nodes in turn under one key, so that the demo outlives any nodes being killed. */
   private long write(String ndjson) throws IOException, InterruptedException {
     String key = UUID.randomUUID().toString();
-    long deadlineNanos = System.nanoTime() + WRITE_PATIENCE.toNanos();
-    String problem;
-    do {
-      try {
-        Reply reply = nodes.get(writeTo).write(ndjson.getBytes(UTF_8), key);
-        if (reply.isOk()) {
-          return reply.json().path("seq").asLong();
-        }
-        problem = reply.detail();
-        if (!reply.isRetryable()) {
-          break;
-        }
-      } catch (IOException e) {
-        problem = "no answer from " + nodes.get(writeTo).address();
+    while (true) {
+      Reply reply = tryToWrite(ndjson, key);
+      if (reply != null && reply.isOk()) {
+        return reply.json().path("seq").asLong();
+      } else if (reply != null && !reply.isRetryable()) {
+        throw new IOException("the demo's cluster would not take a write: " + reply.detail());
       }
       writeTo = (writeTo + 1) % nodes.size();
       Thread.sleep(CHANGE_INTERVAL);
-    } while (System.nanoTime() - deadlineNanos < 0);
-    throw new IOException("the demo's cluster would not take a write: " + problem);
+    }
+  }
+
+  private @Nullable Reply tryToWrite(String ndjson, String key) {
+    try {
+      return nodes.get(writeTo).write(ndjson.getBytes(UTF_8), key);
+    } catch (IOException silence) {
+      return null;
+    }
   }
 
   @Override

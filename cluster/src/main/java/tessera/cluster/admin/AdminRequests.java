@@ -50,6 +50,7 @@ public final class AdminRequests {
   private final NodeContext context;
   private final ClusterSurvey survey;
   private final GroupRequests requests;
+  private final PartitionedSurvey allGroups;
   private final LocalNode self;
   private final Supplier<RoleState> roleState;
 
@@ -57,6 +58,7 @@ public final class AdminRequests {
       NodeContext context, StatusCollector statusCollector, Supplier<RoleState> roleState) {
     this.survey = new ClusterSurvey(context, statusCollector);
     this.requests = new GroupRequests(context.self());
+    this.allGroups = new PartitionedSurvey(context, survey, requests);
     this.context = context;
     this.self = context.self();
     this.roleState = roleState;
@@ -93,7 +95,7 @@ public final class AdminRequests {
 
   public void survey(Consumer<ClusterStatus> done) {
     if (self.group().isPartitioned()) {
-      new PartitionedSurvey(context, survey, requests).take(done);
+      allGroups.take(done);
     } else {
       survey.take(done);
     }

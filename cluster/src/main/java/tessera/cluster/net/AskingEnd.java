@@ -32,9 +32,9 @@ final class AskingEnd extends AskConnection {
   private long idAtLastBeat;
   private int idleBeats;
 
-  AskingEnd(String peer, EventLoop thread, HeapPool heap, Runnable afterEnd) {
+  AskingEnd(String node, EventLoop thread, HeapPool heap, Runnable afterEnd) {
     super(thread, heap);
-    this.broken = Refusal.Code.UNAVAILABLE.because("there is no connection to " + peer);
+    this.broken = Refusal.Code.UNAVAILABLE.because("there is no connection to node " + node);
     this.afterEnd = afterEnd;
   }
 

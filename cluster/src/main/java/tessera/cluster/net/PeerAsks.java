@@ -97,7 +97,7 @@ final class PeerAsks implements AskNetwork {
   private AskingEnd open(Route route) {
     EventLoop thread = threadFor(route.firstByte).orElseThrow();
     Runnable forget = () -> schedule(PeerNetwork.RECONNECT_DELAY, () -> connections.remove(route));
-    var asking = new AskingEnd(route.to.peer(), thread, heap, forget);
+    var asking = new AskingEnd(route.to.name(), thread, heap, forget);
     var _ = asking.send(AskFrame.naming(route.to));
     Dialer.dial(
         route.to.peer(),

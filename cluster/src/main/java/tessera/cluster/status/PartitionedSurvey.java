@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,22 @@ import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 
 /** Finds out how all of a cluster's groups stand. Each is surveyed by one of its own nodes. */
-public record PartitionedSurvey(NodeContext context, ClusterSurvey own, GroupRequests requests) {
+public final class PartitionedSurvey {
+  private final NodeContext context;
+  private final ClusterSurvey own;
+  private final GroupRequests requests;
+
+  /** The coordinators' last word, which must do for a silent group while they do not answer. */
+  private List<Sighting> sightings = List.of();
+
+  private long sightedNanos;
+
+  public PartitionedSurvey(NodeContext context, ClusterSurvey own, GroupRequests requests) {
+    this.context = context;
+    this.own = own;
+    this.requests = requests;
+  }
+
   public void take(Consumer<ClusterStatus> done) {
     List<CompletableFuture<ClusterStatus>> groups =
         context.self().group().allGroups().stream().map(this::survey).toList();
@@ -46,14 +62,17 @@ public record PartitionedSurvey(NodeContext context, ClusterSurvey own, GroupReq
                       context
                           .coordination()
                           .coordinator()
-                          .sightings(
-                              Set.of(),
-                              known -> result.complete(silent(group, known.orElse(List.of()))))));
+                          .sightings(Set.of(), known -> result.complete(silent(group, known)))));
     }
     return result;
   }
 
-  private ClusterStatus silent(GroupId group, List<Sighting> known) {
+  private ClusterStatus silent(GroupId group, Optional<List<Sighting>> news) {
+    long nowNanos = context.self().loop().elapsedNanos();
+    if (news.isPresent()) {
+      sightings = news.get();
+      sightedNanos = nowNanos;
+    }
     Map<String, Entry> nodes = new TreeMap<>();
     Map<String, Duration> lastHeard = new HashMap<>();
     context
@@ -61,10 +80,10 @@ public record PartitionedSurvey(NodeContext context, ClusterSurvey own, GroupReq
         .directory()
         .members(group)
         .forEach(node -> nodes.put(node.name(), ClusterSurvey.silent(node)));
-    for (Sighting sighting : known) {
+    for (Sighting sighting : sightings) {
       if (sighting.member().group().equals(group)) {
         nodes.put(sighting.member().name(), ClusterSurvey.silent(sighting.member()));
-        lastHeard.put(sighting.member().name(), sighting.age());
+        lastHeard.put(sighting.member().name(), sighting.age().plusNanos(nowNanos - sightedNanos));
       }
     }
     List<String> names = List.copyOf(nodes.keySet());

@@ -2,7 +2,12 @@
 
 // A node that takes longer than this to describe itself must not be shown as well meanwhile.
 const PATIENCE_MILLIS = 3_000;
-const POST_PATIENCE_MILLIS = 10_000;
+// Searches may be slow, and a cluster that has lost a partition takes seconds to describe.
+const LONG_PATIENCE_MILLIS = 10_000;
+
+// A key may allow fewer requests a second than one poll makes.
+const TRIES_OVER_RATE = 10;
+const pause = () => new Promise((go) => setTimeout(go, 500 + 1000 * Math.random()));
 
 /** Settles once a key that was typed has been tried. */
 let keyTrial = Promise.resolve();
@@ -14,13 +19,16 @@ export class Refusal extends Error {
   }
 }
 
-async function send(key, path, body) {
+async function send(key, path, body, tries = 1) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
     headers: { "Tessera-Proxy-Safe": "bodies", ...(key && { Authorization: `Bearer ${key}` }) },
-    signal: AbortSignal.timeout(body ? POST_PATIENCE_MILLIS : PATIENCE_MILLIS),
+    signal: AbortSignal.timeout(body || path === "/v1/cluster" ? LONG_PATIENCE_MILLIS : PATIENCE_MILLIS),
   });
+  if (response.status === 429 && tries < TRIES_OVER_RATE) {
+    return pause().then(() => send(key, path, body, tries + 1));
+  }
   if (!response.ok) {
     throw new Refusal(await response.json());
   }

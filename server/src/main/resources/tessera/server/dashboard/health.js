@@ -7,9 +7,9 @@ function lackOfLeader(cluster) {
   if (!leaderless.length) {
     return undefined;
   }
-  const partitions = leaderless.map((group) => group.partition);
-  const lack = cluster.primary === null ? "No primary"
-    : partitions.length === 1 ? `Partition ${partitions[0]} has no builder` : `Partitions ${partitions.join(", ")} have no builder`;
+  const partitions = leaderless.map((group) => group.partition).filter((partition) => partition !== null && cluster.partitions > 1);
+  const builders = partitions.length === 1 ? `Partition ${partitions[0]} has no builder` : `Partitions ${partitions.join(", ")} have no builder`;
+  const lack = cluster.primary !== null ? builders : partitions.length ? `No primary, and ${builders.toLowerCase()}` : "No primary";
   return `${lack} that can commit${cluster.waiting_for.length ? `; waiting for ${cluster.waiting_for.join(", ")}` : ""}`;
 }
 

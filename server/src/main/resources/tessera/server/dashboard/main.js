@@ -16,12 +16,13 @@ const CLUSTER_MILLIS_PER_NODE = 20;
 
 const KEY_FAULTS = {
   401: "The cluster has no such key.",
-  403: "That key may not read how the cluster stands. Use one with no scope.",
+  403: "That key may not read how the cluster stands. Use one with no scope, fields or origins.",
 };
 
 let cluster;
 let troubles = 0;
 let clusterDueAt = 0;
+let surveying;
 let polling = false;
 
 function showHealth(text, level) {
@@ -30,9 +31,22 @@ function showHealth(text, level) {
 }
 
 function identity(status) {
-  const total = cluster.listings === null ? "" : `${count(cluster.listings)} listings in `;
+  const total = (cluster?.listings ?? null) === null ? "" : `${count(cluster.listings)} listings in `;
   const held = status.partitions > 1 ? `${groupName(status)} · ${total}${status.partitions} partitions` : `${count(status.listings)} listings`;
   return `${status.name} · ${status.role} · ${held} · snapshot ${status.snapshot}`;
+}
+
+/** It may take seconds, in which the node itself must still be watched. */
+async function survey(status) {
+  try {
+    cluster = await api.json("/v1/cluster");
+    clusterDueAt = performance.now() + CLUSTER_MILLIS_PER_NODE * cluster.nodes.length;
+    showTree(cluster, status);
+    troubles = showTrouble(cluster);
+  } catch {
+    cluster = undefined;
+  }
+  surveying = undefined;
 }
 
 async function refresh() {
@@ -44,14 +58,12 @@ async function refresh() {
   showTraffic(metrics);
   showStorage(status, storage);
   if (performance.now() >= clusterDueAt) {
-    cluster = await api.json("/v1/cluster");
-    clusterDueAt = performance.now() + CLUSTER_MILLIS_PER_NODE * cluster.nodes.length;
-    showTree(cluster, status);
-    troubles = showTrouble(cluster);
+    surveying ??= survey(status);
+    await Promise.race([surveying, new Promise((go) => setTimeout(go, POLL_MILLIS))]);
   }
   document.title = `${status.name} · Tessera`;
   setText("identity", identity(status));
-  showHealth(...judge(cluster, status, troubles));
+  showHealth(...(cluster ? judge(cluster, status, troubles) : ["Asking after the cluster…", "warn"]));
   if (status.serving) {
     tendSearch();
   }
@@ -60,6 +72,7 @@ async function refresh() {
 function askForKey(why) {
   setText("login-note", why);
   byId("login").hidden = false;
+  byId("cancel").hidden = !polling;
   byId("key").select();
 }
 
@@ -79,6 +92,7 @@ async function poll() {
   byId("panels").classList.toggle("stale", failure !== undefined);
   if (needsKey) {
     polling = false;
+    showHealth("Needs an API key", "warn");
     askForKey("");
   } else {
     setTimeout(poll, POLL_MILLIS);
@@ -105,8 +119,13 @@ byId("login").addEventListener("submit", async (event) => {
   }
 });
 
+byId("cancel").addEventListener("click", () => (byId("login").hidden = true));
+
 // A hidden page does not poll, so what it shows on its return may be long past.
-document.addEventListener("visibilitychange", () => showHealth("Asking this node…", "warn"));
+document.addEventListener("visibilitychange", () => {
+  [cluster, clusterDueAt] = [undefined, 0];
+  showHealth("Asking this node…", "warn");
+});
 
 allowRemoval(() => (clusterDueAt = 0), () => askForKey("Removing a node takes the admin key."));
 

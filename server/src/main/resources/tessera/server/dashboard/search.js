@@ -58,6 +58,7 @@ function request(place) {
     suggest: SUGGESTIONS,
     facets: faceted().map((field) => ({ field, ranges: field === price() ? RANGES : undefined, ignore_own_filter: true })),
     facet_limit: FACET_VALUES,
+    profile: byId("profile").open || undefined,
     ...place,
   };
 }
@@ -105,6 +106,16 @@ function summary({ total, distinct_total: groups, fallback, corrected, snapshot 
   return `${matches}${corrected ? ` for “${corrected.trim()}”` : ""}${fallback ? ", counting those with only some of the words," : ""} at snapshot ${snapshot} in ${duration(millis)}`;
 }
 
+function stages({ micros, counts }) {
+  const total = Object.values(micros).reduce((sum, each) => sum + each, 0);
+  const work = Object.entries(counts).map(([name, value]) => `${name} ${count(value)}`).join(" · ");
+  return [
+    ...Object.entries(micros).map(([name, value]) =>
+      html("li", {}, html("span", {}, name), html("meter", { value, max: total, "aria-label": name }), `${count(value)} µs`)),
+    html("li", {}, html("small", {}, work)),
+  ];
+}
+
 /** Without an answer it shows only these values, such as the ticks, so that they can be cleared. */
 function show(note, answer, valuesOf = () => []) {
   const hits = answer?.hits ?? [];
@@ -116,6 +127,7 @@ function show(note, answer, valuesOf = () => []) {
   redraw(byId("suggestions"), ...(answer?.suggestions ?? []).map((value) => html("button", { value }, value)));
   byId("page").textContent = `Page ${count(state.page)}`;
   redraw(byId("facets"), ...facets);
+  byId("stages").replaceChildren(...(answer?.profile ? stages(answer.profile) : []));
 }
 
 /** One of them may have the keyboard's focus. */
@@ -177,7 +189,7 @@ async function search(place, preface = "") {
   } else {
     mayRetry = failure.status !== 400 && failure.status !== 413;
     offerPages();
-    show(api.describe(failure));
+    show(failure.name === "TimeoutError" ? "This search has had no answer in 10 s, and will be tried again." : api.describe(failure));
   }
 }
 
@@ -227,6 +239,7 @@ function listen() {
   });
   byId("previous").addEventListener("click", () => change({ page: Math.max(1, state.page - 1) }));
   byId("next").addEventListener("click", () => isSearching || change({ page: Math.min(LAST_PAGE, state.page + 1) }));
+  byId("profile").addEventListener("toggle", ({ target }) => target.open && search(placeOfPage()));
   addEventListener("popstate", () => follow(address.read()));
 }
 

@@ -23,7 +23,7 @@ export function showStorage(status, storage) {
   byId("segments-note").textContent = status.partition === null ? "are on the partitions' nodes"
     : `${storage.segments.length} · ${bytes(storage.index_memory_bytes)} in memory`;
 
-  byId("pins-note").textContent = `hold ${bytes(status.pinned_bytes)} of ${bytes(status.disk_bytes)} on disk`;
+  byId("pins-note").textContent = `hold ${bytes(status.pinned_bytes)} of ${bytes(status.disk_bytes)} on this node`;
   byId("disk").firstChild.style.width = percent(status.pinned_bytes, status.disk_bytes);
   const lines = storage.pins.length ? storage.pins.map(describe) : ["Only the newest snapshot is kept."];
   redraw(byId("pins"), ...lines.map((line) => html("li", {}, line)));
