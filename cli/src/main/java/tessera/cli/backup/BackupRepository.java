@@ -218,6 +218,9 @@ public record BackupRepository(BackupStorage storage) {
   /** Takes some that are not sound. A store answers alike while it is down, and after a loss. */
   String faultOfFiles(List<String> names) {
     List<String> damaged = names.stream().filter(name -> !storage.failedToSend(name)).toList();
+    if (damaged.isEmpty() && names.stream().allMatch(storage::isArchived)) {
+      return "the store has archived " + names + "; have it restore them, and try again";
+    }
     return damaged.isEmpty()
         ? "the store fails to send " + names + "; it may be down, so try again"
         : "missing or damaged " + damaged;

@@ -24,6 +24,11 @@ public sealed interface BackupStorage permits DirectoryStorage, S3Storage {
     return false;
   }
 
+  /** Whether that was because the store has archived it. */
+  default boolean isArchived(String name) {
+    return false;
+  }
+
   /** Holds it against other writers until that is closed. */
   Writer lock() throws IOException;
 

@@ -87,6 +87,10 @@ final class S3Input extends InputStream {
                               .range("bytes=" + offset + "-")))
           .orElseThrow(this::gone);
     } catch (FileSystemException failure) {
+      if (S3Storage.hasCode(failure, "InvalidObjectState")) {
+        storage.archived.add(name);
+        throw new IOException(storage + "/" + name + " is archived; have the store restore it");
+      }
       if (failure.getCause() instanceof S3Exception refusal
           && refusal.statusCode() == HttpURLConnection.HTTP_INTERNAL_ERROR) {
         throw new IOException(failure);

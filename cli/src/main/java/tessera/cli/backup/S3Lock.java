@@ -57,13 +57,26 @@ final class S3Lock implements Closeable {
       held = storage.head(NAME);
     }
     var lock = new S3Lock(storage, held.map(HeadObjectResponse::eTag).orElse(null));
-    lock.confirm();
-    if (lock.put(lock.id, null).isPresent()) {
-      throw new IOException(
-          storage + " ignores If-None-Match, so two backups could spoil each other");
+    try {
+      lock.confirm();
+    } catch (IOException refusal) {
+      if (!storage.encryptsAfter(refusal)) {
+        throw refusal;
+      }
+      lock.confirm();
     }
+    lock.requireConditionalPuts();
     Thread.ofVirtual().start(lock::renewUntilClosed);
     return lock;
+  }
+
+  private synchronized void requireConditionalPuts() throws IOException {
+    String harm = ", so two backups could spoil each other";
+    if (put(id, null).isPresent()) {
+      throw new IOException(storage + " ignores If-None-Match" + harm);
+    } else if (put(id, "\"" + "0".repeat(32) + "\"").isPresent()) {
+      throw new IOException(storage + " ignores If-Match" + harm);
+    }
   }
 
   /** Renews it, which proves that nobody else has held it since it was acquired. */

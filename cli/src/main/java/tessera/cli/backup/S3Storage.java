@@ -8,6 +8,7 @@ import java.net.URL;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,10 +27,12 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** The objects under one prefix of a bucket. AWS's usual settings say where, and as whom. */
@@ -44,6 +47,18 @@ final class S3Storage implements BackupStorage {
 
   /** See {@link #failedToSend}. */
   final Set<String> unsent = ConcurrentHashMap.newKeySet();
+
+  /** Those of them that a lifecycle rule has moved to where they cannot be read. */
+  final Set<String> archived = ConcurrentHashMap.newKeySet();
+
+  private final @Nullable String kmsKey = System.getenv("TESSERA_S3_KMS_KEY");
+
+  /** Null leaves it to the bucket. */
+  private volatile @Nullable ServerSideEncryption encryption =
+      kmsKey == null ? null : ServerSideEncryption.AWS_KMS;
+
+  /** Ceph, and the stores that are built on it, match no tag that has its quotation marks. */
+  private volatile boolean wantsBareTags;
 
   private final String url;
   private final Consumer<S3ClientBuilder> settings;
@@ -78,6 +93,7 @@ final class S3Storage implements BackupStorage {
   @Override
   public InputStream open(String name) throws IOException {
     unsent.remove(name);
+    archived.remove(name);
     return new S3Input(
         this, name, head(name).orElseThrow(() -> new NoSuchFileException(url + "/" + name)));
   }
@@ -85,6 +101,11 @@ final class S3Storage implements BackupStorage {
   @Override
   public boolean failedToSend(String name) {
     return unsent.contains(name);
+  }
+
+  @Override
+  public boolean isArchived(String name) {
+    return archived.contains(name);
   }
 
   @Override
@@ -119,16 +140,69 @@ final class S3Storage implements BackupStorage {
         .bucket(bucket)
         .key(prefix + name)
         .metadata(metadata)
+        .serverSideEncryption(encryption)
+        .ssekmsKeyId(kmsKey)
         .contentMD5(Md5Utils.md5AsBase64(bytes));
+  }
+
+  CreateMultipartUploadRequest upload(String name, Map<String, String> metadata) {
+    return CreateMultipartUploadRequest.builder()
+        .bucket(bucket)
+        .key(prefix + name)
+        .metadata(metadata)
+        .serverSideEncryption(encryption)
+        .ssekmsKeyId(kmsKey)
+        .build();
+  }
+
+  /**
+   * Takes the refusal of a first put. Returns whether it may be that of a policy which wants every
+   * put to ask for encryption, as they then do. One that names KMS is of a key that the bucket
+   * uses.
+   */
+  boolean encryptsAfter(IOException failure) {
+    boolean mayHelp =
+        encryption == null
+            && hasCode(failure, "AccessDenied")
+            && !String.valueOf(failure.getCause()).toLowerCase(Locale.ROOT).contains("kms:");
+    if (mayHelp) {
+      encryption = ServerSideEncryption.AES256;
+    }
+    return mayHelp;
+  }
+
+  static boolean hasCode(IOException failure, String code) {
+    return failure.getCause() instanceof S3Exception refusal
+        && refusal.awsErrorDetails() != null
+        && code.equals(refusal.awsErrorDetails().errorCode());
   }
 
   /** Gives the new tag, or nothing if the object's is not this one. Null stands for no object. */
   Optional<String> replace(
       String name, @Nullable String expectedTag, byte[] bytes, Map<String, String> metadata)
       throws IOException {
+    Optional<String> tag = putIf(name, expectedTag, wantsBareTags, bytes, metadata);
+    if (tag.isEmpty()
+        && !wantsBareTags
+        && head(name).filter(object -> object.eTag().equals(expectedTag)).isPresent()) {
+      tag = putIf(name, expectedTag, /* isBare= */ true, bytes, metadata);
+      if (tag.isPresent()) {
+        wantsBareTags = true;
+      }
+    }
+    return tag;
+  }
+
+  private Optional<String> putIf(
+      String name,
+      @Nullable String expectedTag,
+      boolean isBare,
+      byte[] bytes,
+      Map<String, String> metadata)
+      throws IOException {
     PutObjectRequest request =
         put(name, bytes, metadata)
-            .ifMatch(expectedTag)
+            .ifMatch(isBare && expectedTag != null ? expectedTag.replace("\"", "") : expectedTag)
             .ifNoneMatch(expectedTag == null ? "*" : null)
             .build();
     return callIfUnchanged(name, s3 -> s3.putObject(request, RequestBody.fromBytes(bytes)).eTag());

@@ -9,6 +9,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,6 +39,9 @@ import tessera.store.file.Checksums;
 record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer {
   /** The SHA-256 of {@link RemoteBackup#digests}, in hex. */
   private static final String DIGEST = "tessera-digest";
+
+  /** Tells the object that one upload has made from a namesake. */
+  private static final String UPLOAD = "tessera-upload";
 
   private static final int MAX_PARTS = 10_000;
   private static final int MIN_PART_BYTES = 2 * RemoteBackup.CHUNK_BYTES;
@@ -149,14 +154,11 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
 
   private void upload(String name, Parts parts, Map<String, String> metadata) throws IOException {
     String key = storage.prefix + name;
+    String mark = UUID.randomUUID().toString();
+    Map<String, String> marked = new HashMap<>(metadata);
+    marked.put(UPLOAD, mark);
     String id =
-        storage
-            .call(
-                name,
-                s3 ->
-                    s3.createMultipartUpload(
-                        start -> start.bucket(storage.bucket).key(key).metadata(metadata)))
-            .uploadId();
+        storage.call(name, s3 -> s3.createMultipartUpload(storage.upload(name, marked))).uploadId();
     List<CompletedPart> done = new ArrayList<>();
     Queue<Future<CompletedPart>> inFlight = new ArrayDeque<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -174,15 +176,26 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
           "cannot upload " + name, Objects.requireNonNullElse(failure.getCause(), failure));
     }
     lock.requireNotLost();
-    storage.call(
-        name,
-        s3 ->
-            s3.completeMultipartUpload(
-                end ->
-                    end.bucket(storage.bucket)
-                        .key(key)
-                        .uploadId(id)
-                        .multipartUpload(all -> all.parts(done))));
+    try {
+      storage.call(
+          name,
+          s3 ->
+              s3.completeMultipartUpload(
+                  end ->
+                      end.bucket(storage.bucket)
+                          .key(key)
+                          .uploadId(id)
+                          .multipartUpload(all -> all.parts(done))));
+    } catch (IOException failure) {
+      // If the first answer was lost, MinIO no longer knows the upload that it has completed.
+      if (!S3Storage.hasCode(failure, "NoSuchUpload")
+          || !storage
+              .head(name)
+              .flatMap(made -> S3Storage.metadata(made, UPLOAD))
+              .equals(Optional.of(mark))) {
+        throw failure;
+      }
+    }
   }
 
   private CompletedPart uploadPart(String name, String id, int number, byte[] bytes)
@@ -201,27 +214,45 @@ record S3Writer(S3Storage storage, S3Lock lock) implements BackupStorage.Writer 
 
   /** Those of backups that were cut off take room, though no listing shows them. */
   private void abortUnfinishedUploads() throws IOException {
-    List<MultipartUpload> uploads =
-        storage
-            .call(
-                "",
-                s3 ->
-                    s3.listMultipartUploads(
-                        list -> list.bucket(storage.bucket).prefix(storage.prefix)))
-            .uploads();
-    for (MultipartUpload upload : uploads) {
-      String name = upload.key().substring(storage.prefix.length());
-      if (BackupDescription.File.isNameInRepository(name)) {
-        lock.confirm();
-        storage.call(
-            name,
-            s3 ->
-                s3.abortMultipartUpload(
-                    abort ->
-                        abort
-                            .bucket(storage.bucket)
-                            .key(upload.key())
-                            .uploadId(upload.uploadId())));
+    try {
+      for (MultipartUpload upload : unfinishedUploads()) {
+        String name = upload.key().substring(storage.prefix.length());
+        if (BackupDescription.File.isNameInRepository(name)) {
+          abort(name, upload);
+        }
+      }
+    } catch (IOException failure) {
+      // The right to list them is the bucket's, which a key that is confined to a prefix lacks.
+      if (!S3Storage.hasCode(failure, "AccessDenied")) {
+        throw failure;
+      }
+    }
+  }
+
+  private List<MultipartUpload> unfinishedUploads() throws IOException {
+    return storage.call(
+        "",
+        s3 ->
+            s3
+                .listMultipartUploadsPaginator(
+                    list -> list.bucket(storage.bucket).prefix(storage.prefix))
+                .uploads()
+                .stream()
+                .toList());
+  }
+
+  private void abort(String name, MultipartUpload upload) throws IOException {
+    lock.confirm();
+    try {
+      storage.call(
+          name,
+          s3 ->
+              s3.abortMultipartUpload(
+                  abort ->
+                      abort.bucket(storage.bucket).key(upload.key()).uploadId(upload.uploadId())));
+    } catch (IOException failure) {
+      if (!S3Storage.hasCode(failure, "NoSuchUpload")) {
+        throw failure;
       }
     }
   }

@@ -122,12 +122,14 @@ final class FakeS3 implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
+      var headers = new Headers();
+      headers.putAll(exchange.getRequestHeaders());
       var request =
           new Request(
               exchange.getRequestMethod(),
               exchange.getRequestURI().getPath().replaceFirst("/backups/?(" + PREFIX + ")?", ""),
               exchange.getRequestURI(),
-              exchange.getRequestHeaders(),
+              headers,
               exchange.getRequestBody().readAllBytes());
       Answer answer = network.apply(request);
       exchange.getResponseHeaders().putAll(answer.headers);
