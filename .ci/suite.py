@@ -88,11 +88,12 @@ def pom_value(module: Path, path: str) -> str:
 
 
 def cheaper_jvm(module: str, name: str) -> str:
-    """The optimising compiler would take over half of most jobs' time. See journal/running-the-tests.md."""
+    """The optimising compiler would take over half of most jobs' time. See journal/cheaper-seeds.md."""
     if name in ("WeakeningTest", "UnaidedSearchTest"):
         return "-XX:+UseParallelGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m"
     if module == "sim":
-        return "-XX:+UseParallelGC -XX:+UseCompactObjectHeaders"
+        inlining = "" if "everySeed" in name else " -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000"
+        return "-XX:+UseParallelGC -XX:+UseCompactObjectHeaders" + inlining
     if name.endswith("-bits"):
         return ""  # These are for what that compiler makes of vectors.
     return ("-XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:Tier4InvocationThreshold=150000"
