@@ -24,6 +24,7 @@ import tessera.store.config.Limits;
 import tessera.store.file.DataFile;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
+import tessera.store.id.GroupId;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.id.SourceOffset;
@@ -106,7 +107,8 @@ final class Checkpoints implements Target, CheckpointCodec.Locator {
                   List.of(segment.delete(new int[] {1, 7}).patch(PatchSets.sound())),
                   List.of(),
                   3,
-                  new ChangeHistory(List.of(new IdRun(segment.part(), segmentFile, 5)), 2),
+                  new ChangeHistory(
+                      List.of(new IdRun(segment.part(), segmentFile, 5)), 2, GroupId.SOLE),
                   new Prepared(prepare, List.of(segment))));
       DataFile file = scratch.create("checkpoint");
       CheckpointCodec.write(manifest, CheckpointCodec.Use.ANY_NODE, file, () -> false);

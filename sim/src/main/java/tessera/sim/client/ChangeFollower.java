@@ -63,7 +63,7 @@ final class ChangeFollower {
     market.world.after(
         market.dice.millis(50, 1_000),
         () -> {
-          Machine machine = market.dice.pick(market.cluster.machines());
+          Machine machine = market.dice.pick(market.machines());
           if (machine.isRunning()
               && machine.isServing()
               && machine.store().identity().groupId().holdsListings()) {
@@ -78,15 +78,16 @@ final class ChangeFollower {
     if (committed.equals(lastSeen.put(machine, committed))) {
       return;
     }
-    List<Mirror> earlier =
-        mirrors.computeIfAbsent(machine.store().identity().groupId(), _ -> new ArrayList<>());
+    GroupId group = machine.store().identity().groupId();
+    List<Mirror> earlier = mirrors.computeIfAbsent(group, _ -> new ArrayList<>());
     try (Snapshot snapshot = machine.store().snapshots().newest()) {
       requireOneHistory(machine, snapshot.manifest().orElseThrow());
       earlier.add(Mirror.of(snapshot, market.dice.pick(REQUESTS)));
+      shareOut(earlier.getLast(), group);
       Mirror from = market.dice.pick(earlier);
       if (machine.store().snapshots().reached(from.token())
           && from.token().seq() <= snapshot.token().seq()) {
-        follow(from, snapshot);
+        follow(from, snapshot, group);
       }
     } catch (Refusal refusal) {
       market.world.coverage().count("changes: " + refusal.code().wireName());
@@ -95,8 +96,19 @@ final class ChangeFollower {
     }
   }
 
-  private void follow(Mirror from, Snapshot snapshot) {
-    int changes = from.checkChangesUpTo(snapshot).size();
+  /** To the partitions that a follower has cut from this one. */
+  private void shareOut(Mirror whole, GroupId from) {
+    mirrors.forEach(
+        (group, earlier) -> {
+          if (group.partitions() > from.partitions()
+              && group.partition() % from.partitions() == from.partition()) {
+            earlier.add(whole.shareOf(group));
+          }
+        });
+  }
+
+  private void follow(Mirror from, Snapshot snapshot, GroupId group) {
+    int changes = from.checkChangesUpTo(snapshot, group).size();
     market.world.coverage().count("feeds of changes checked");
     if (from.token().clusterId() != snapshot.token().clusterId()) {
       market.world.coverage().add("changes since an ancestor's token", changes);

@@ -7,10 +7,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.listing.Partitioner;
 import tessera.index.search.request.ExportRequest;
 import tessera.sim.world.Violation;
 import tessera.store.changes.ChangeScan;
 import tessera.store.changes.ChangeScan.Change;
+import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
@@ -24,6 +26,26 @@ public record Mirror(JsonNode request, Token token, Map<String, JsonNode> listin
     Reader.take(Reader.export(snapshot.index(), request, null), Integer.MAX_VALUE)
         .forEach(listing -> listings.put(listing.path("id").stringValue(), listing));
     return new Mirror(request, snapshot.token(), listings);
+  }
+
+  /** What it has of one partition. */
+  public Mirror shareOf(GroupId group) {
+    Map<String, JsonNode> own = new HashMap<>(listings);
+    own.keySet().removeIf(id -> !isIn(group, id));
+    return new Mirror(request, token, own);
+  }
+
+  /** As {@link #checkChangesUpTo(Snapshot)}, and none may be of another partition's listing. */
+  public List<Change> checkChangesUpTo(Snapshot later, GroupId group) {
+    List<Change> changes = checkChangesUpTo(later);
+    if (!changes.stream().allMatch(change -> isIn(group, change.id().utf8ToString()))) {
+      throw new Violation("the changes of %s name another partition's listing", group);
+    }
+    return changes;
+  }
+
+  private static boolean isIn(GroupId group, String id) {
+    return Partitioner.partitionOf(id, group.partitions()) == group.partition();
   }
 
   /**

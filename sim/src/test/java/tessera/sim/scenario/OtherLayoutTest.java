@@ -1,11 +1,16 @@
 package tessera.sim.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,13 +19,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.verify.oracle.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Partitioner;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.sim.cluster.SimulatedGroup;
+import tessera.sim.probe.Mirror;
+import tessera.store.config.ConfigChange;
 import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
+import tools.jackson.databind.JsonNode;
 
 /** A follower with more or fewer partitions has each listing once, and can take over. */
 @ParameterizedClass(name = "{0} to {1}")
@@ -137,5 +148,46 @@ class OtherLayoutTest extends FollowerScenario {
       assertThat(refusalOf(node, after(kept))).isEmpty();
       assertThat(refusalOf(node, after(lost))).contains(Refusal.Code.WRITE_LOST);
     }
+  }
+
+  @Test
+  void positionsInTheFeedOfChangesStayGood() {
+    start(Layout.of(2).withPartitions(partitions));
+    cluster.await(p.call(node -> node.reconfigure(ConfigChange.SetLimits.ofKeptChanges(1 << 20))));
+    churn(ofMillis(500));
+    List<Mirror> positions = new ArrayList<>(List.of(exportAll()));
+    churn(ofMillis(300));
+    startFollower(cluster.layout().withPartitions(followers));
+    positions.add(exportAll());
+    churn(ofSeconds(3));
+    positions.add(exportAll());
+    churn(ofMillis(300));
+    cluster.runFor(ofSeconds(3));
+
+    promote();
+    cluster.machines().forEach(Machine::restart);
+    cluster.awaitHealthy();
+    churn(ofMillis(300));
+    cluster.runFor(ofSeconds(3));
+
+    for (int partition = 0; partition < followers; partition++) {
+      SimulatedGroup group = cluster.partition(partition);
+      try (Snapshot newest = group.leader().store().snapshots().newest()) {
+        for (Mirror from : positions) {
+          assertThat(from.shareOf(group.id()).checkChangesUpTo(newest, group.id())).isNotEmpty();
+        }
+      }
+    }
+  }
+
+  private Mirror exportAll() {
+    cluster.awaitHealthy();
+    Map<String, JsonNode> listings = new HashMap<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      try (Snapshot newest = cluster.partition(partition).leader().store().snapshots().newest()) {
+        listings.putAll(Mirror.of(newest, Json.object()).listings());
+      }
+    }
+    return new Mirror(Json.object(), p.store().snapshots().newestToken().orElseThrow(), listings);
   }
 }

@@ -5,16 +5,21 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import tessera.index.listing.Partitioner;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
+import tessera.store.id.GroupId;
 
 /**
  * The changes that one state remembers.
  *
  * @param runs by their last seqs, oldest first
  * @param knownAfterSeq they have the id of every listing that a later seq has changed
+ * @param share runs that came from a cluster of another layout may have other ids than this
+ *     group's, which would look like deletes
  */
-public record ChangeHistory(List<IdRun> runs, long knownAfterSeq) {
+public record ChangeHistory(List<IdRun> runs, long knownAfterSeq, GroupId share) {
   public ChangeHistory {
     runs =
         runs.isEmpty()
@@ -24,7 +29,22 @@ public record ChangeHistory(List<IdRun> runs, long knownAfterSeq) {
 
   /** That of a state which remembers none up to its own seq. */
   public static ChangeHistory startingAt(long seq) {
-    return new ChangeHistory(List.of(), seq);
+    return new ChangeHistory(List.of(), seq, GroupId.SOLE);
+  }
+
+  /** The same, as a group of another layout has it. */
+  public ChangeHistory sharedWith(GroupId group) {
+    return new ChangeHistory(runs, knownAfterSeq, group);
+  }
+
+  /** With that of another partition, at the same seq. */
+  public ChangeHistory and(ChangeHistory other) {
+    return with(other.runs.stream()).forgetting(Math.max(knownAfterSeq, other.knownAfterSeq));
+  }
+
+  boolean isOwn(BytesRef id) {
+    return !share.isPartitioned()
+        || Partitioner.partitionOf(id, share.partitions()) == share.partition();
   }
 
   /** A commit that does not say what it has changed ends the history, whatever its reason was. */
@@ -38,7 +58,7 @@ public record ChangeHistory(List<IdRun> runs, long knownAfterSeq) {
     others.removeAll(inputs);
     return output.isEmpty()
         ? forgetting(IdRun.lastSeqOf(inputs))
-        : new ChangeHistory(others, knownAfterSeq).with(output.stream());
+        : new ChangeHistory(others, knownAfterSeq, share).with(output.stream());
   }
 
   /** A field that becomes a vector rounds the values that were stored, and no run names those. */
@@ -61,11 +81,12 @@ public record ChangeHistory(List<IdRun> runs, long knownAfterSeq) {
   public ChangeHistory forgetting(long throughSeq) {
     return new ChangeHistory(
         runs.stream().filter(run -> run.lastSeq() > throughSeq).toList(),
-        Math.max(knownAfterSeq, throughSeq));
+        Math.max(knownAfterSeq, throughSeq),
+        share);
   }
 
   private ChangeHistory with(Stream<IdRun> more) {
-    return new ChangeHistory(Stream.concat(runs.stream(), more).toList(), knownAfterSeq);
+    return new ChangeHistory(Stream.concat(runs.stream(), more).toList(), knownAfterSeq, share);
   }
 
   /** The oldest runs, as far as the others come to so many bytes without them. */

@@ -31,6 +31,7 @@ public final class ChangeScan {
   /** The listing is JSON, or null if there is none that passes the request's filters. */
   public record Change(BytesRef id, @Nullable BytesRef listing) {}
 
+  private final ChangeHistory history;
   private final IndexView view;
   private final ExportRequest request;
   private final @Nullable ListingFilter filter;
@@ -53,6 +54,7 @@ public final class ChangeScan {
       ExportRequest request,
       long sinceSeq,
       BytesRef after) {
+    this.history = history;
     this.view = view;
     this.request = request;
     this.sinceSeq = sinceSeq;
@@ -83,7 +85,7 @@ public final class ChangeScan {
     for (int left = ENTRIES_PER_STEP;
         left > 0 && toLookUp.size() < IDS_PER_STEP && ids.next();
         left--) {
-      if (ids.seq() > sinceSeq && request.isInPart(ids.id())) {
+      if (ids.seq() > sinceSeq && request.isInPart(ids.id()) && history.isOwn(ids.id())) {
         toLookUp.add(BytesRef.deepCopyOf(ids.id()).bytes);
       }
     }

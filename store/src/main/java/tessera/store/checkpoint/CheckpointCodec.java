@@ -71,7 +71,7 @@ import tessera.store.segment.StoredSegment;
  *           (atMillis sharedBeforeMillis epoch)...?        has: 32; the same from log format 6
  *           (log offset leaderEpoch)...?                   has: 128
  *           (placed deletes patches)... placed...          segments of both kinds, then runs of keys
- *           (knownAfterSeq (placed lastSeq)...)? footer    has: 256; runs of changed ids
+ *           (knownAfterSeq share (placed lastSeq)...)? footer    has: 256; runs of changed ids
  * logId   = epoch position
  * term    = logId seqBefore jump:i8
  * ancestor = clusterId:i64 lastSeq

@@ -14,6 +14,7 @@ import tessera.store.changes.IdRun;
 import tessera.store.checkpoint.CheckpointCodec.Locator;
 import tessera.store.checkpoint.CheckpointCodec.Use;
 import tessera.store.file.Extent;
+import tessera.store.id.GroupId;
 import tessera.store.manifest.LostParts;
 import tessera.store.part.Part;
 import tessera.store.part.StoredPart;
@@ -51,6 +52,7 @@ final class PartPlaces {
 
   static void writeChanges(DataOutput out, ChangeHistory changes, Use use) throws IOException {
     out.writeVLong(changes.knownAfterSeq());
+    changes.share().write(out);
     out.writeVInt(changes.runs().size());
     for (IdRun run : changes.runs()) {
       writePlaced(out, run, use);
@@ -61,6 +63,7 @@ final class PartPlaces {
   static ChangeHistory readChanges(DataInput in, Locator locator, LostParts lostParts)
       throws IOException {
     long knownAfterSeq = in.readVLong();
+    GroupId share = GroupId.read(in);
     List<IdRun> runs = new ArrayList<>();
     for (int left = in.readVInt(); left > 0; left--) {
       Part part = Part.read(in);
@@ -72,6 +75,6 @@ final class PartPlaces {
         knownAfterSeq = Math.max(knownAfterSeq, lastSeq);
       }
     }
-    return new ChangeHistory(runs, knownAfterSeq);
+    return new ChangeHistory(runs, knownAfterSeq, share);
   }
 }

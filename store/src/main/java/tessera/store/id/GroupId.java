@@ -1,7 +1,10 @@
 package tessera.store.id;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
 
 /**
  * Names the nodes that share one log. A cluster of one partition is one such group. One of more has
@@ -75,5 +78,18 @@ public record GroupId(int partition, int partitions) {
     return holdsListings()
         ? "partition %d of %d".formatted(partition, partitions)
         : "the primary's group of %d partitions".formatted(partitions);
+  }
+
+  public static GroupId read(DataInput in) throws IOException {
+    try {
+      return new GroupId(in.readZInt(), in.readVInt());
+    } catch (IllegalArgumentException noSuchGroup) {
+      throw new IOException(noSuchGroup);
+    }
+  }
+
+  public void write(DataOutput out) throws IOException {
+    out.writeZInt(partition);
+    out.writeVInt(partitions);
   }
 }

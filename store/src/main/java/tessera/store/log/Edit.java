@@ -255,7 +255,10 @@ public sealed interface Edit {
    * @param edits records, or else an {@link Adopt} for each stream
    */
   record Copy(SourceShare share, List<StreamPosition> through, List<Edit> edits) implements Edit {
-    /** The first seq of a commit that leaves seq and time to another. */
+    /**
+     * The first seq of a commit that leaves seq and time to another. Its last is that of its round,
+     * or else this too.
+     */
     public static final long NO_SEQS = 0;
 
     @Override

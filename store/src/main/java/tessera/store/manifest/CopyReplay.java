@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CorruptDataException;
 import tessera.index.updates.PatchSet;
+import tessera.store.changes.ChangeHistory;
+import tessera.store.changes.IdRun;
 import tessera.store.file.Extent;
 import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
@@ -77,8 +79,7 @@ final class CopyReplay implements ReplayParts {
         state = index == 0 ? replace(state, read(adopt, index)) : join(state, read(adopt, index));
         firstSeq = state.seq() + 1;
       } else {
-        state =
-            Replay.applyCopy(numberedFor(edit, state), record, withSeqs(edit, state), source, this);
+        state = Replay.applyCopy(numberedFor(edit, state), record, edit, source, this);
       }
     }
     EpochHistory history = state.history();
@@ -90,7 +91,9 @@ final class CopyReplay implements ReplayParts {
         log.withRounds(before.round(), before.log().untrimmed())
             .withFollowing(history, log.following().at(copy.through())),
         state.settings(),
-        share.hasEqualLayout() ? state.index() : state.index().withoutChangesThrough(state.seq()));
+        share.hasEqualLayout()
+            ? state.index()
+            : state.index().withChanges(state.changes().sharedWith(share.group())));
   }
 
   private static Manifest numberedFor(Edit edit, Manifest state) {
@@ -101,19 +104,6 @@ final class CopyReplay implements ReplayParts {
           default -> state.round();
         };
     return state.with(state.log().withRounds(round, List.of()));
-  }
-
-  private static Edit withSeqs(Edit edit, Manifest state) {
-    return edit instanceof Edit.Commit commit && commit.firstSeq() == Edit.Copy.NO_SEQS
-        ? new Edit.Commit(
-            state.seq() + 1,
-            state.seq(),
-            state.servedMillis(),
-            commit.segments(),
-            commit.keys(),
-            commit.removals(),
-            commit.patchings())
-        : edit;
   }
 
   /** One stream's image, with this group's names and listings. */
@@ -139,9 +129,15 @@ final class CopyReplay implements ReplayParts {
                         pristine(own.loadedJournals(fileOf.apply(part))),
                         schema),
                 new LostParts(part -> !share.takes(stream, part.kind())));
-    return image.withSegments(
+    ChangeHistory changes = image.changes();
+    List<IdRun> runs =
+        changes.runs().stream()
+            .map(run -> new IdRun(share.rename(stream, run.part()), run.extent(), run.lastSeq()))
+            .toList();
+    return image.withListings(
         image.segments().stream().map(this::ownShare).toList(),
-        image.versions().stream().map(this::ownShare).toList());
+        image.versions().stream().map(this::ownShare).toList(),
+        new ChangeHistory(runs, changes.knownAfterSeq(), changes.share()));
   }
 
   /** No earlier state stays readable, since the source may have given its writes up. */
@@ -162,9 +158,10 @@ final class CopyReplay implements ReplayParts {
   }
 
   private static Manifest join(Manifest state, Manifest image) {
-    return state.withSegments(
+    return state.withListings(
         Stream.concat(state.segments().stream(), image.segments().stream()).toList(),
-        Stream.concat(state.versions().stream(), image.versions().stream()).toList());
+        Stream.concat(state.versions().stream(), image.versions().stream()).toList(),
+        state.changes().and(image.changes()));
   }
 
   /** A merge's late changes may be later than the image. */

@@ -35,7 +35,10 @@ public record IndexState(
 
   /** No history of changes outlasts a loss of listings. */
   public IndexState withoutChangesThrough(long seq) {
-    return new IndexState(
-        segments, versions, deletesKeptFromMillis, ChangeHistory.startingAt(seq), prepared);
+    return withChanges(ChangeHistory.startingAt(seq));
+  }
+
+  IndexState withChanges(ChangeHistory other) {
+    return new IndexState(segments, versions, deletesKeptFromMillis, other, prepared);
   }
 }

@@ -173,11 +173,12 @@ public record Manifest(LogState log, @Nullable Settings settings, IndexState ind
     return new Manifest(other, settings, index);
   }
 
-  Manifest withSegments(List<StoredSegment> listings, List<StoredSegment> rows) {
+  Manifest withListings(
+      List<StoredSegment> listings, List<StoredSegment> rows, ChangeHistory changes) {
     return new Manifest(
         log,
         settings,
-        new IndexState(listings, rows, deletesKeptFromMillis(), changes(), prepared()));
+        new IndexState(listings, rows, deletesKeptFromMillis(), changes, prepared()));
   }
 
   Manifest withoutPrepared() {

@@ -132,6 +132,8 @@ public final class Replay {
 
   private Manifest run(LogId id) {
     switch (edit) {
+      case Edit.Commit share when share.firstSeq() == Edit.Copy.NO_SEQS && source != null ->
+          commitWithoutSeqs(share);
       case Edit.Commit commit -> commit(commit);
       case Edit.Merge merge -> merge(merge);
       case Edit.Reclaim reclaim -> reclaimed = reclaim;
@@ -196,6 +198,15 @@ public final class Replay {
       deletesKeptFromMillis = Math.max(deletesKeptFromMillis, keptFrom);
     }
     advanceTo(commit.lastSeq(), commit.servedMillis());
+  }
+
+  private void commitWithoutSeqs(Edit.Commit commit) {
+    requireNonePrepared();
+    applyChanges(commit);
+    if (commit.lastSeq() != Edit.Copy.NO_SEQS) {
+      noteChanges(commit.segments(), commit.lastSeq());
+    }
+    advanceTo(seq, servedMillis);
   }
 
   private void prepare(Edit.Prepare prepare) {
@@ -428,11 +439,15 @@ public final class Replay {
     turnoverBytes += merge.rounds().stream().mapToLong(Part::lengthBytes).sum();
   }
 
-  /** After a loss no history is left, so its runs may be unknown. */
+  /**
+   * After a loss no history is left, so its runs may be unknown. A follower that joins partitions
+   * has forgotten the oldest sooner than they.
+   */
   private void mergeIds(Edit.Merge merge, List<IdRun> inputs) {
-    if (inputs.size() < merge.inputs().size() || merge.parts().stream().anyMatch(this::isLost)) {
+    if ((source == null && inputs.size() < merge.inputs().size())
+        || merge.parts().stream().anyMatch(this::isLost)) {
       keep(changes.forgetting(seq));
-    } else {
+    } else if (!inputs.isEmpty()) {
       long lastSeq = IdRun.lastSeqOf(inputs);
       keep(
           changes.afterMerge(inputs, merge.output().map(it -> new IdRun(it, locate(it), lastSeq))));

@@ -36,15 +36,12 @@ public record SourceShare(GroupId group, int sourcePartitions) {
         .toList();
   }
 
-  /**
-   * Whether it has any use for such parts. A partition's keys are spare copies, and in another
-   * layout a run of changed ids would have other partitions' too, which look like deletes.
-   */
+  /** Whether it has any use for such parts. A partition's keys are spare copies. */
   public boolean takes(int stream, PartId.Kind kind) {
     return switch (kind) {
-      case SEGMENT, VERSIONS, CHANGES -> group.holdsListings();
+      case SEGMENT, VERSIONS, CHANGES, IDS -> group.holdsListings();
       case KEYS -> group.ordersWrites() && stream == 0;
-      case IDS -> hasEqualLayout();
+
       case PREPARED, IMAGE -> true;
     };
   }
@@ -72,16 +69,14 @@ public record SourceShare(GroupId group, int sourcePartitions) {
 
   public static SourceShare read(DataInput in) throws IOException {
     try {
-      var group = new GroupId(in.readZInt(), in.readVInt());
-      return new SourceShare(group, GroupId.primaryOf(in.readVInt()).partitions());
+      return new SourceShare(GroupId.read(in), GroupId.primaryOf(in.readVInt()).partitions());
     } catch (IllegalArgumentException noSuchGroup) {
       throw new IOException(noSuchGroup);
     }
   }
 
   public void write(DataOutput out) throws IOException {
-    out.writeZInt(group.partition());
-    out.writeVInt(group.partitions());
+    group.write(out);
     out.writeVInt(sourcePartitions);
   }
 }

@@ -50,7 +50,7 @@ final class Translator {
       LogRecord record) {
     var translator = new Translator(share, stream);
     if (prepare != null) {
-      translator.addPrepared(prepare);
+      translator.addPrepared(prepare, ((Edit.Publish) record.edit()).round());
     }
     translator.add(record);
     return new Copied(
@@ -78,7 +78,7 @@ final class Translator {
         : null;
   }
 
-  private void addPrepared(LogRecord record) {
+  private void addPrepared(LogRecord record, Round round) {
     if (share.hasEqualLayout()) {
       edits.add(record.edit());
       record.edit().parts().forEach(part -> take(part, record));
@@ -87,13 +87,16 @@ final class Translator {
       addCommit(
           (Edit.Commit) EditCodec.fromBytes(record.bytesOf(encoded)),
           record,
-          /* keepsSeqs= */ false);
+          Edit.Copy.NO_SEQS,
+          round.lastSeq());
     }
   }
 
   private void add(LogRecord record) {
     switch (record.edit()) {
-      case Edit.Commit commit -> addCommit(commit, record, /* keepsSeqs= */ stream == 0);
+      case Edit.Commit commit when stream == 0 ->
+          addCommit(commit, record, commit.firstSeq(), commit.lastSeq());
+      case Edit.Commit sweep -> addCommit(sweep, record, Edit.Copy.NO_SEQS, Edit.Copy.NO_SEQS);
       case Edit.Merge merge ->
           edits.add(
               new Edit.Merge(
@@ -116,7 +119,7 @@ final class Translator {
     }
   }
 
-  private void addCommit(Edit.Commit commit, LogRecord record, boolean keepsSeqs) {
+  private void addCommit(Edit.Commit commit, LogRecord record, long firstSeq, long lastSeq) {
     List<Part> segments =
         commit.segments().stream()
             .filter(part -> takes(part.id()))
@@ -124,8 +127,8 @@ final class Translator {
             .toList();
     edits.add(
         new Edit.Commit(
-            keepsSeqs ? commit.firstSeq() : Edit.Copy.NO_SEQS,
-            commit.lastSeq(),
+            firstSeq,
+            lastSeq,
             commit.servedMillis(),
             segments,
             keysOf(commit.keys(), record),
