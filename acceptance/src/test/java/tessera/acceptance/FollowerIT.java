@@ -113,6 +113,8 @@ class FollowerIT {
       Audit.readEverything(driver);
 
       switchUnderWrites(driver, heir, near);
+      // The old cluster has none of the last writes.
+      Audit.readEverything(driver);
       source.down();
       rewrite(driver, far);
 

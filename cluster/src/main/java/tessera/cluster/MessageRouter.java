@@ -161,10 +161,13 @@ final class MessageRouter {
     }
   }
 
-  /** Another cluster's epochs, rosters and nodes say nothing of this one's. */
+  /**
+   * Another cluster's epochs, rosters and nodes say nothing of this one's. A builder that lends its
+   * stream to other groups passes for a foreign node too.
+   */
   void routeAcross(Envelope envelope, FollowMessage.Across across) {
     long own = store.identity().clusterId();
-    if (own == 0 || across.clusterId() != own || envelope.clusterId() == own) {
+    if (own == 0 || across.clusterId() != own) {
       return;
     }
     Member from = envelope.from().foreign(envelope.clusterId());

@@ -11,6 +11,7 @@ import tessera.cluster.admin.GracefulShutdown;
 import tessera.cluster.api.BackupService;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Heir;
 import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.api.Promoted;
@@ -119,6 +120,11 @@ record NodeService(
   @Override
   public CompletableFuture<Promoted> promote(PromotionTerms terms) {
     return onLoop(result -> link.promote(terms, result));
+  }
+
+  @Override
+  public Optional<Heir> heir() {
+    return link.heir();
   }
 
   @Override

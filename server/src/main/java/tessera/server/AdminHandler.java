@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.ClusterStatus.GroupSummary;
 import tessera.cluster.api.ClusterStatus.Missing;
+import tessera.cluster.api.Heir;
 import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.api.Service;
@@ -61,10 +62,11 @@ final class AdminHandler {
     if (draining) {
       throw LAGGING.because("this node is stopping");
     }
-    if (!service.isServing()) {
+    Optional<Heir> heir = service.heir();
+    if (!heir.map(Heir::isAnswering).orElseGet(service::isServing)) {
       throw LAGGING.because("this node is not serving reads");
     }
-    Optional<String> unready = service.unready();
+    Optional<String> unready = heir.isPresent() ? Optional.empty() : service.unready();
     if (unready.isPresent()) {
       throw LAGGING.because("this node " + unready.get());
     }

@@ -20,8 +20,8 @@ import tessera.server.read.AskHandler;
 import tessera.server.read.ExportHandler;
 import tessera.server.read.HeavyWorkLimiter;
 import tessera.server.read.OwnPartitionClient;
-import tessera.server.read.PreviousRelease;
 import tessera.server.read.ReadLimits;
+import tessera.server.read.ReadProxy;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.SearchMemory;
 import tessera.server.read.Warmup;
@@ -39,7 +39,7 @@ public final class HttpServer implements AutoCloseable {
   final Routes routes;
   private final SearchHandler searches;
   private final ExportHandler exports;
-  private final PreviousRelease previous;
+  private final ReadProxy proxy;
   private final AskHandler asks;
   private final HeavyWorkLimiter share;
   private final SearchMemory memory;
@@ -63,13 +63,13 @@ public final class HttpServer implements AutoCloseable {
     this.service = service;
     this.warmup = new Warmup(service);
     this.codebooks = new CodebookKeeper(service, this::newLoopbackClient);
-    this.previous = new PreviousRelease(service, listenerSettings.toOtherNodes());
+    this.proxy = new ReadProxy(service, listenerSettings.toOtherNodes());
     this.routes =
         new Routes(
             service,
             searches,
             exports,
-            previous,
+            proxy,
             warmup,
             codebooks,
             new Metrics(
@@ -151,7 +151,7 @@ public final class HttpServer implements AutoCloseable {
     warmup.close();
     codebooks.close();
     asks.close();
-    previous.close();
+    proxy.close();
     searches.close();
     exports.close();
     listener.close();

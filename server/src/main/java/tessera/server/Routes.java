@@ -25,7 +25,7 @@ import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.server.read.ExportHandler;
-import tessera.server.read.PreviousRelease;
+import tessera.server.read.ReadProxy;
 import tessera.server.read.SearchHandler;
 import tessera.server.read.Warmup;
 import tessera.server.vector.CodebookKeeper;
@@ -52,7 +52,7 @@ final class Routes implements Application {
       Service service,
       SearchHandler searches,
       ExportHandler exports,
-      PreviousRelease previous,
+      ReadProxy proxy,
       Warmup warmup,
       CodebookKeeper codebooks,
       Metrics metrics,
@@ -63,7 +63,7 @@ final class Routes implements Application {
     service.watch(front);
     var gets = searches.newGets();
     Consumer<Exchange> get =
-        previous.orGet(
+        proxy.orGet(
             ListingIds.PATH,
             exchange -> Map.of("id", ListingIds.toRead(exchange, Arguments.ofQuery(exchange))),
             exchange -> gets.get(exchange, ListingIds::toRead));
@@ -81,27 +81,27 @@ final class Routes implements Application {
         "GET",
         "/v1/search",
         "search",
-        queued(previous.orPost("/v1/search", searches::search)));
+        queued(proxy.orPost("/v1/search", searches::search)));
     add(
         SEARCH,
         "POST",
         "/v1/search",
         "search",
-        queued(previous.orPost("/v1/search", searches::search)));
+        queued(proxy.orPost("/v1/search", searches::search)));
     add(
         SEARCH,
         "POST",
         "/v1/searches",
         "searches",
-        queued(previous.orPost("/v1/searches", searches::searches)));
+        queued(proxy.orPost("/v1/searches", searches::searches)));
     for (String method : List.of("GET", "POST")) {
-      add(SEARCH, method, "/v1/suggest", "suggest", queued(searches::suggest));
+      add(SEARCH, method, "/v1/suggest", "suggest", queued(proxy.orPostToHeir("/v1/suggest", searches::suggest)));
     }
     for (String path : List.of("/v1/search", "/v1/searches", "/v1/suggest")) {
       add(PUBLIC, "OPTIONS", path, PREFLIGHT, exchange -> exchange.respond(MAY_SEND_A_KEY));
     }
-    add(SEARCH, "POST", "/v1/gets", "gets", queued(previous.orPost("/v1/gets", searches::gets)));
-    add(EXPORT, "POST", "/v1/export", "export", previous.orPost("/v1/export", exports::export));
+    add(SEARCH, "POST", "/v1/gets", "gets", queued(proxy.orPost("/v1/gets", searches::gets)));
+    add(EXPORT, "POST", "/v1/export", "export", proxy.orPost("/v1/export", exports::export));
     add(WRITE, "POST", "/v1/writes", "writes", MAX_BATCH_BYTES, writes::batch);
     add(WRITE, "POST", "/v1/writes/settle", "settle", writes::settle);
     add(WRITE, "POST", "/v1/offsets", "offsets", new OffsetsHandler(service)::raise);
@@ -139,10 +139,15 @@ final class Routes implements Application {
         "GET",
         "/v1/config",
         "config",
-        previous.orGet("/v1/config", _ -> Map.of(), configs::get));
-    add(SEARCH, "GET", "/v1/config/synonyms", "synonyms", configs::synonyms);
+        proxy.orGet("/v1/config", _ -> Map.of(), configs::get));
+    add(
+        SEARCH,
+        "GET",
+        "/v1/config/synonyms",
+        "synonyms",
+        proxy.orGetFromHeir("/v1/config/synonyms", configs::synonyms));
     add(ADMIN, "PUT", "/v1/config/synonyms", "set_synonyms", changes::setSynonyms);
-    add(ADMIN, "GET", "/v1/config/ranking", "ranking", configs::ranking);
+    add(ADMIN, "GET", "/v1/config/ranking", "ranking", proxy.orGetFromHeir("/v1/config/ranking", configs::ranking));
     add(ADMIN, "PATCH", "/v1/config/ranking", "set_ranking", changes::setRanking);
     add(ADMIN, "PUT", "/v1/config/models", "set_model", MAX_BATCH_BYTES, changes::setModel);
     add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.BackupService;
 import tessera.cluster.api.Caller;
 import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.api.Heir;
 import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
@@ -83,6 +84,7 @@ final class FakeService implements Service {
   volatile ServerHealth serverHealth = ServerHealth.NONE;
   volatile @Nullable String unready;
   volatile @Nullable Partitions partitions;
+  volatile @Nullable Heir heir;
   volatile Role role = Role.STANDBY;
   volatile boolean serving = true;
   volatile boolean loading;
@@ -234,6 +236,11 @@ final class FakeService implements Service {
     var confirmed = new CompletableFuture<Boolean>();
     caller.confirm(() -> confirmed.complete(true), confirmed::completeExceptionally);
     return confirmed.thenCompose(_ -> change.get());
+  }
+
+  @Override
+  public Optional<Heir> heir() {
+    return Optional.ofNullable(heir);
   }
 
   @Override

@@ -21,19 +21,22 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.client.Credentials;
 import tessera.client.Export;
 import tessera.client.NodeClient;
-import tessera.cluster.api.PreviousNodes;
+import tessera.cluster.api.Heir;
+import tessera.cluster.api.StandIns;
 import tessera.cluster.secrets.Access;
 import tessera.cluster.secrets.ApiKey;
 import tessera.cluster.secrets.KeyLimits;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
+import tessera.store.id.Token;
+import tools.jackson.databind.JsonNode;
 
 /** A second server, with other listings at the same seqs, stands for the previous release. */
 class PassedReadsTest extends ServerFixture {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final ServerFixture old = new ServerFixture() {};
-  private volatile PreviousNodes nodes = PreviousNodes.NONE;
+  private volatile StandIns nodes = StandIns.NONE;
 
   @BeforeEach
   void startTheOther() throws IOException {
@@ -43,7 +46,7 @@ class PassedReadsTest extends ServerFixture {
     service.partitions =
         new MirroredPartitions(service) {
           @Override
-          public PreviousNodes previousNodes() {
+          public StandIns previousNodes() {
             return nodes;
           }
         };
@@ -173,8 +176,36 @@ class PassedReadsTest extends ServerFixture {
     }
   }
 
+  @Test
+  void anHeirsAnswersNeverGoBackThoughThisNodeHasNoneOfTheirSnapshots() throws IOException {
+    var behind = new ServerFixture() {};
+    behind.start();
+    try {
+      behind.stock(2_000, 4_000);
+      old.service.commit("{\"put\":{\"id\":\"later\"}}");
+      Token own = Token.parse(ok(behind.client.search("{}")).required("token").asString());
+      String withToken = "{\"token\":\"%s\"}".formatted(own.encode());
+      handOverTo(own, List.of(addressOf(old)), List.of());
+      JsonNode shown = ok(client.search("{}")).required("snapshot");
+      assertThat(shown.asLong()).isGreaterThan(own.seq());
+
+      handOverTo(own, List.of(addressOf(behind)), List.of(addressOf(old)));
+      for (String request : List.of("{}", withToken)) {
+        assertThat(ok(client.search(request)).required("snapshot")).isEqualTo(shown);
+      }
+      handOverTo(own, List.of(addressOf(behind)), List.of());
+      assertProblem(client.search(withToken), 503, "lagging", "behind");
+    } finally {
+      behind.stop();
+    }
+  }
+
+  private void handOverTo(Token last, List<String> fit, List<String> others) {
+    service.heir = new Heir(new StandIns(fit, others, true), last, true);
+  }
+
   private void passTo(List<String> fit, List<String> others) {
-    nodes = new PreviousNodes(fit, others, true);
+    nodes = new StandIns(fit, others, true);
   }
 
   private static String addressOf(ServerFixture node) {

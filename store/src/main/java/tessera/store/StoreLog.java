@@ -16,6 +16,7 @@ import tessera.store.identity.CommitMarker;
 import tessera.store.identity.IdentityFile;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
+import tessera.store.log.ReadableLog;
 import tessera.store.log.RecordReader;
 import tessera.store.manifest.FollowState;
 import tessera.store.manifest.Manifest;
@@ -25,7 +26,7 @@ import tessera.store.write.StoreWriter;
  * A store's records: reading them, appending a leader's, syncing and committing. Nothing may be
  * appended or truncated here while a {@link StoreWriter} is open.
  */
-public final class StoreLog {
+public final class StoreLog implements ReadableLog {
   private final StoreContext context;
   private final IdentityFile identity;
   private final CommitMarker commitMarker;
@@ -50,6 +51,7 @@ public final class StoreLog {
   }
 
   /** The last record. The store holds every file that its records need. */
+  @Override
   public LogId last() {
     return current.log().last();
   }
@@ -60,16 +62,19 @@ public final class StoreLog {
   }
 
   /** The last record that was applied and is readable. */
+  @Override
   public LogId committed() {
     return current.committed().id();
   }
 
   /** Every record after this one can be read, with the files that it needs. */
+  @Override
   public LogPosition retainedAfter() {
     return current.log().retainedAfter();
   }
 
   /** Whether this log has or had that very record, and so all that came before it. */
+  @Override
   public boolean contains(LogId record) {
     return !record.position().isAfter(last().position())
         && epochAt(record.position()).equals(record.epoch());
@@ -105,6 +110,7 @@ public final class StoreLog {
   }
 
   /** The epoch of any record up to the last, retained or not. */
+  @Override
   public Epoch epochAt(LogPosition position) {
     return current.manifestLog().epochAt(position);
   }
@@ -112,11 +118,13 @@ public final class StoreLog {
   /**
    * A record after {@link #retainedAfter}. Throws {@link CorruptDataException} if it is damaged.
    */
+  @Override
   public LogRecord read(LogPosition position) {
     return context.reportingDamage(() -> current.log().read(position));
   }
 
   /** The same record in pieces. Damage is for the caller to report. */
+  @Override
   public RecordReader reader(LogPosition position) {
     return current.log().reader(position);
   }

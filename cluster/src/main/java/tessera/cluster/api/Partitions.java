@@ -48,8 +48,8 @@ public interface Partitions {
   }
 
   /** As last heard. There are some only during an upgrade. */
-  default PreviousNodes previousNodes() {
-    return PreviousNodes.NONE;
+  default StandIns previousNodes() {
+    return StandIns.NONE;
   }
 
   /** How many asks this node has sent again because their node was slow or overloaded. */

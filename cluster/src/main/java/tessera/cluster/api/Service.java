@@ -107,6 +107,11 @@ public interface Service {
         Refusal.Code.INVALID_REQUEST.because("this node is in no cluster"));
   }
 
+  /** Where reads must go, if this cluster no longer copies the writes. */
+  default Optional<Heir> heir() {
+    return Optional.empty();
+  }
+
   /** What a new follower of this cluster must know. */
   default CompletableFuture<Source> asSource() {
     return CompletableFuture.failedFuture(

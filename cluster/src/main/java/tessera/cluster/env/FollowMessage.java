@@ -58,6 +58,12 @@ public sealed interface FollowMessage extends Message {
   /** The answer to a heartbeat, with the merges' outputs that can be copied ahead. */
   record Exporting(long session, List<Blob> offers) implements FollowMessage {}
 
+  /** Within a split: asks the builder that pulls for all about these files of the source. */
+  record AskLoan(List<Blob> files) implements FollowMessage {}
+
+  /** Those of them that it has, and those that it will not fetch. */
+  record Loan(List<Blob> held, List<Blob> declined) implements FollowMessage {}
+
   /** Within a follower: tells its primary that an operator wants it to end this timeline. */
   record Promote(long timeline, PromotionTerms terms) implements FollowMessage {}
 

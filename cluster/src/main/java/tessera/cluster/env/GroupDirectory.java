@@ -68,6 +68,12 @@ public final class GroupDirectory {
         : Optional.ofNullable(leaders.get(group));
   }
 
+  /** The leader of a group that this node does not otherwise ask after. Call it every tick. */
+  public Optional<Member> watchLeader(GroupId group) {
+    watch(group).tick();
+    return leader(group).map(Leader::member);
+  }
+
   /** By name, with those that died a short while ago. Only if partitioned. Any thread. */
   public List<Member> members(GroupId group) {
     return members.getOrDefault(group, List.of());

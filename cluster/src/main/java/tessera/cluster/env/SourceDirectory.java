@@ -73,6 +73,10 @@ public final class SourceDirectory {
     return members.stream().filter(node -> node.group().equals(group)).toList();
   }
 
+  public List<String> httpAddresses() {
+    return members.stream().map(Member::http).filter(address -> !address.isEmpty()).toList();
+  }
+
   /** The last that said of itself that it takes writes. */
   public Optional<Member> primary() {
     return Optional.ofNullable(primary);

@@ -10,9 +10,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tessera.cluster.api.Heir;
 import tessera.cluster.api.Promoted;
 import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.api.Role;
+import tessera.cluster.api.StandIns;
 import tessera.cluster.env.Deposition;
 import tessera.cluster.env.FileMessage;
 import tessera.cluster.env.FollowMessage;
@@ -31,6 +33,7 @@ import tessera.index.Refusal;
 import tessera.store.config.Formats;
 import tessera.store.follow.Promotion;
 import tessera.store.follow.SourceStream;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.StreamPosition;
 
@@ -47,6 +50,7 @@ public final class ClusterLink {
   private final Promoter promoter;
   private final Deposer deposer;
   private final Map<SourceStream, StreamPuller> pullers = new LinkedHashMap<>();
+  private volatile Optional<Heir> heir = Optional.empty();
 
   public ClusterLink(NodeContext context, Supplier<RoleState> roleState, LogExporter exporter) {
     this.context = context;
@@ -62,6 +66,11 @@ public final class ClusterLink {
 
   /** Takes what a {@linkplain Member#foreign foreign} node has sent, but for writes. */
   public void onMessage(Member from, Message message) {
+    if (from.foreignClusterId() == self.store().identity().clusterId()
+        && !(message instanceof FileMessage.AskChunk)) {
+      livePullers().forEach(puller -> puller.onMessage(from, message));
+      return;
+    }
     switch (message) {
       case FollowMessage.AskOwner ask ->
           self.send(
@@ -150,6 +159,7 @@ public final class ClusterLink {
     if (self.follows()) {
       self.source().tick();
     }
+    heir = findHeir();
     context.commonSeq().update();
     if (asksTheSource()) {
       vouches.tick();
@@ -164,6 +174,29 @@ public final class ClusterLink {
       vouches.takeReached();
       context.commonSeq().update();
     }
+  }
+
+  /** Any thread. */
+  public Optional<Heir> heir() {
+    return heir;
+  }
+
+  /** Until it has heard of the heir's nodes, a node answers by itself, within the lag limit. */
+  private Optional<Heir> findHeir() {
+    if (self.store().lineage().role() != Lineage.Role.RELAYING || self.deposition().hasHappened()) {
+      return Optional.empty();
+    }
+    List<String> addresses = self.source().httpAddresses();
+    return self.store()
+        .snapshots()
+        .newestToken()
+        .filter(_ -> !addresses.isEmpty())
+        .map(
+            last ->
+                new Heir(
+                    new StandIns(addresses, List.of(), true),
+                    last,
+                    self.source().workingPrimary().isPresent()));
   }
 
   private List<StreamPuller> livePullers() {

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +25,7 @@ import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.BlobFetcher;
 import tessera.cluster.replication.RecordAssembler;
+import tessera.cluster.replication.RecordLender;
 import tessera.cluster.replication.RemoteLog;
 import tessera.store.blob.MergeDelta;
 import tessera.store.follow.SourceStream;
@@ -36,7 +39,8 @@ import tessera.store.part.Blob;
 
 /**
  * Brings a follower's leader what one of its streams wants, from one node of the source's group at
- * a time. It moves on when that falls silent or refuses.
+ * a time. It moves on when that falls silent or refuses. In a split only the lowest partition does
+ * so, and lends what it gets to the other groups.
  */
 final class StreamPuller implements BlobFetcher.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(StreamPuller.class);
@@ -57,6 +61,7 @@ final class StreamPuller implements BlobFetcher.Listener {
   /** One request to one node. */
   private static final class Session {
     final long id;
+    final Member from;
     Want asked;
     @Nullable RemoteLog log;
     long timeline;
@@ -65,8 +70,9 @@ final class StreamPuller implements BlobFetcher.Listener {
     /** The records after this may name files that have yet to cross. */
     @Nullable LogPosition needed;
 
-    Session(long id, Want asked) {
+    Session(long id, Member from, Want asked) {
       this.id = id;
+      this.from = from;
       this.asked = asked;
     }
   }
@@ -77,6 +83,8 @@ final class StreamPuller implements BlobFetcher.Listener {
   private final BlobFetcher fetcher;
   private final IntervalTimer heartbeat;
   private final Map<Blob, Blob> sourceNames = new HashMap<>();
+  private final @Nullable RecordLender lender;
+  private final @Nullable Borrower borrower;
   private @Nullable Member peer;
   private @Nullable Session session;
   private List<Blob> offers = List.of();
@@ -93,15 +101,28 @@ final class StreamPuller implements BlobFetcher.Listener {
     this.fetcher =
         new BlobFetcher(
             self, self.store().blobs(), () -> this, own -> sourceNames.getOrDefault(own, own));
+    this.lender =
+        stream.lender().filter(self.group()::equals).map(_ -> new RecordLender(self)).orElse(null);
+    this.borrower =
+        stream
+            .lender()
+            .filter(_ -> lender == null)
+            .map(group -> new Borrower(self, group, this::fetched))
+            .orElse(null);
   }
 
   void tick() {
     assembler.tick();
-    boolean holdsImage = session != null && session.hasImage;
-    if (peer != null
-        && ((self.isUnreachable(peer) && self.passed(AFTER_HANG_UP, heardAt))
-            || (session != null && self.passed(holdsImage ? LONGEST_PATIENCE : patience, heardAt))
-            || fetcher.isStalledFor(session == null ? patience : FILE_STALLED))) {
+    if (lender != null) {
+      lender.tick();
+    }
+    if (borrower != null) {
+      borrower.tick();
+      if (isBorrowing() && self.passed(FIRST_PATIENCE, heardAt)) {
+        leaveLender(/* wasSilent= */ true);
+      }
+    }
+    if (peer != null && hasFailed(peer)) {
       // The link may be slow rather than the node away.
       patience = Collections.min(List.of(patience.plus(FIRST_PATIENCE), LONGEST_PATIENCE));
       leavePeer();
@@ -110,9 +131,32 @@ final class StreamPuller implements BlobFetcher.Listener {
       choosePeer();
     }
     advance();
-    if (peer != null && session != null && heartbeat.isDue()) {
-      ask(peer, session);
+    if (session != null && heartbeat.isDue()) {
+      ask(session);
     }
+  }
+
+  private boolean hasFailed(Member node) {
+    if (session == null || isBorrowing()) {
+      return fetcher.isStalledFor(patience)
+          || (session == null && self.isUnreachable(node) && self.passed(AFTER_HANG_UP, heardAt));
+    }
+    return (self.isUnreachable(node) && self.passed(AFTER_HANG_UP, heardAt))
+        || self.passed(session.hasImage ? LONGEST_PATIENCE : patience, heardAt)
+        || fetcher.isStalledFor(FILE_STALLED);
+  }
+
+  private boolean isBorrowing() {
+    return session != null && isOfThisCluster(session.from);
+  }
+
+  private boolean isOfThisCluster(Member node) {
+    return node.foreignClusterId() == self.store().identity().clusterId();
+  }
+
+  private void leaveLender(boolean wasSilent) {
+    Objects.requireNonNull(borrower).avoidLender(wasSilent);
+    endSession();
   }
 
   /** Hands over the records that have come, and asks for what is wanted now. */
@@ -122,8 +166,10 @@ final class StreamPuller implements BlobFetcher.Listener {
     }
     Want want = stream.want();
     if (!(want instanceof SourceStream.Nothing)) {
-      if (session == null || !goesOn(session, want)) {
-        begin(peer, want);
+      Member from =
+          borrower != null && want instanceof Records ? borrower.lender().orElse(peer) : peer;
+      if (session == null || !session.from.equals(from) || !goesOn(session, want)) {
+        begin(from, want);
       }
       if (want instanceof Records(StreamPosition position)) {
         handOver(Objects.requireNonNull(session), position);
@@ -134,11 +180,44 @@ final class StreamPuller implements BlobFetcher.Listener {
 
   void onMessage(Member from, Message message) {
     if (from.equals(peer) && message instanceof Chunk chunk) {
-      heardAt = self.now();
+      heardAt = isBorrowing() ? heardAt : self.now();
       fetcher.onChunk(from, inOwnNames(chunk));
-    } else if (from.equals(peer) && session != null) {
+      return;
+    }
+    if (session != null && from.equals(session.from)) {
       onAnswer(from, session, message);
     }
+    if (borrower != null) {
+      borrower.onMessage(from, message);
+    }
+    if (lender != null && isOfThisCluster(from)) {
+      lend(lender, from, message);
+    }
+  }
+
+  /** One that needs an image leaves a pull unanswered, so that the source is asked instead. */
+  private void lend(RecordLender records, Member to, Message message) {
+    switch (message) {
+      case FollowMessage.Pull pull when stream.takesRecords() && session != null ->
+          records.onPull(to, pull, offers);
+      case LogMessage.Ack ack -> records.onAck(to, ack);
+      case LogMessage.Leave(long id) -> records.onLeave(to, id);
+      case FollowMessage.AskLoan(List<Blob> files) -> self.send(to, loanOf(files));
+      default -> {}
+    }
+  }
+
+  private FollowMessage.Loan loanOf(List<Blob> files) {
+    Set<Blob> coming =
+        Stream.concat(stream.lacking().stream(), offers.stream()).collect(Collectors.toSet());
+    boolean mayYetNeedAny = stream.want() instanceof ImageOf;
+    Map<Boolean, List<Blob>> byHeld =
+        files.stream().collect(Collectors.partitioningBy(self.store().blobs()::holds));
+    return new FollowMessage.Loan(
+        byHeld.getOrDefault(true, List.of()),
+        byHeld.getOrDefault(false, List.of()).stream()
+            .filter(blob -> !mayYetNeedAny && !coming.contains(blob))
+            .toList());
   }
 
   private void onAnswer(Member from, Session open, Message message) {
@@ -150,7 +229,7 @@ final class StreamPuller implements BlobFetcher.Listener {
       case FollowMessage.Start start
           when isOf(open, start.session()) && open.timeline < start.position().timeline() -> {
         startAt(start.position(), from, open);
-        ask(from, open);
+        ask(open);
       }
       case FollowMessage.Copy copy when isOf(open, copy.session()) && !open.hasImage -> {
         LOG.info("Copying {} of the source from {}", stream.source(), from.name());
@@ -167,6 +246,8 @@ final class StreamPuller implements BlobFetcher.Listener {
           open.needed = open.log.taken().position();
         }
       }
+      case LogMessage.Decline decline when isOf(open, decline.session()) && isBorrowing() ->
+          leaveLender(/* wasSilent= */ false);
       case LogMessage.Decline decline when isOf(open, decline.session()) ->
           refused(() -> stream.gone(open.asked));
       default -> {}
@@ -214,13 +295,16 @@ final class StreamPuller implements BlobFetcher.Listener {
 
   private void begin(Member from, Want want) {
     endSession();
-    var next = new Session(self.nextId(), want);
+    var next = new Session(self.nextId(), from, want);
     if (want instanceof Records(StreamPosition position)) {
       startAt(position, from, next);
+      if (lender != null) {
+        lender.add(position, List.of());
+      }
     }
     session = next;
     heardAt = self.now();
-    ask(from, next);
+    ask(next);
   }
 
   private void startAt(StreamPosition position, Member from, Session open) {
@@ -228,7 +312,8 @@ final class StreamPuller implements BlobFetcher.Listener {
     open.log = new RemoteLog(self, assembler, from, open.id, position.after());
   }
 
-  private void ask(Member to, Session open) {
+  private void ask(Session open) {
+    Member to = open.from;
     heartbeat.postpone(HEARTBEAT);
     if (open.asked instanceof ImageOf(OptionalLong round)) {
       Long number = round.isPresent() ? round.getAsLong() : null;
@@ -244,6 +329,9 @@ final class StreamPuller implements BlobFetcher.Listener {
     if (!records.isEmpty()) {
       open.asked = new Records(new StreamPosition(open.timeline, records.getLast().id()));
       stream.copy(position, records);
+      if (lender != null) {
+        lender.add(position, records);
+      }
     }
   }
 
@@ -253,10 +341,17 @@ final class StreamPuller implements BlobFetcher.Listener {
     }
     sourceNames.clear();
     List<Blob> lacking = inOwnNames(stream.lacking());
-    if (session != null && session.hasImage) {
+    List<Blob> offered = inOwnNames(offers);
+    boolean hasImage = session != null && session.hasImage;
+    // The primary's group takes only keys, which no partition has.
+    if (borrower != null && self.group().holdsListings()) {
+      lacking = borrower.fetch(lacking, offered, hasImage);
+      offered = List.of();
+    }
+    if (hasImage) {
       fetcher.wantCopy(peer, lacking);
     } else {
-      List<Blob> ahead = Stream.concat(lacking.stream(), inOwnNames(offers).stream()).toList();
+      List<Blob> ahead = Stream.concat(lacking.stream(), offered.stream()).toList();
       fetcher.wantMerged(peer, lacking.stream().limit(1).toList(), ahead);
     }
   }
@@ -307,8 +402,8 @@ final class StreamPuller implements BlobFetcher.Listener {
   }
 
   private void endSession() {
-    if (peer != null && session != null) {
-      self.send(peer, new LogMessage.Leave(session.id));
+    if (session != null) {
+      self.send(session.from, new LogMessage.Leave(session.id));
     }
     session = null;
   }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
 import tessera.cluster.api.Partitions;
-import tessera.cluster.api.PreviousNodes;
 import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.StandIns;
 import tessera.cluster.env.Addressee;
 import tessera.cluster.env.AddresseeCheck;
 import tessera.cluster.env.AskNetwork;
@@ -134,7 +134,7 @@ public final class Gatherer implements Partitions {
   }
 
   @Override
-  public PreviousNodes previousNodes() {
+  public StandIns previousNodes() {
     return row.previousNodes();
   }
 

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import tessera.cluster.api.Ask;
 import tessera.cluster.api.Load;
 import tessera.cluster.api.Partitions;
-import tessera.cluster.api.PreviousNodes;
+import tessera.cluster.api.StandIns;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Member;
 import tessera.store.id.GroupId;
@@ -51,7 +51,7 @@ final class Row {
   private volatile boolean hasNewText;
   private volatile List<Column> columns = List.of();
   private volatile Load load = Load.NONE;
-  private volatile PreviousNodes previousNodes = PreviousNodes.NONE;
+  private volatile StandIns previousNodes = StandIns.NONE;
 
   /**
    * @param onReached told of a seq that this node and all the chosen ones have
@@ -93,7 +93,7 @@ final class Row {
   }
 
   /** Any thread. */
-  PreviousNodes previousNodes() {
+  StandIns previousNodes() {
     return previousNodes;
   }
 
@@ -120,7 +120,7 @@ final class Row {
     return Optional.empty();
   }
 
-  private PreviousNodes findPreviousNodes(boolean isWhole) {
+  private StandIns findStandIns(boolean isWhole) {
     List<String> fit = new ArrayList<>();
     List<String> unfit = new ArrayList<>();
     for (Column column : columns) {
@@ -130,7 +130,7 @@ final class Row {
         }
       }
     }
-    return new PreviousNodes(
+    return new StandIns(
         List.copyOf(fit),
         List.copyOf(unfit),
         !isWhole && firstLacking(/* previous= */ true).isEmpty());
@@ -164,7 +164,7 @@ final class Row {
       column.rank(isWhole);
       most = most.max(column.load());
     }
-    previousNodes = mayBeMixed() ? findPreviousNodes(isWhole) : PreviousNodes.NONE;
+    previousNodes = mayBeMixed() ? findStandIns(isWhole) : StandIns.NONE;
     load = most;
     fadeLatencies();
     update();

@@ -19,9 +19,9 @@ import tessera.cluster.env.LogMessage.Follow;
 import tessera.cluster.env.LogMessage.RecordPiece;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
-import tessera.store.StoreLog;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
+import tessera.store.log.ReadableLog;
 import tessera.store.log.RecordReader;
 import tessera.store.log.SeqJump;
 import tessera.store.part.Blob;
@@ -48,7 +48,7 @@ public final class Child {
   private record InFlight(StreamOffset upTo, long bytes) {}
 
   private final LocalNode self;
-  private final StoreLog log;
+  private final ReadableLog log;
   private final Member member;
   private final Follow follow;
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
@@ -86,8 +86,12 @@ public final class Child {
   private OptionalLong caughtUpAt = OptionalLong.empty();
 
   Child(LocalNode self, Member member, Follow follow) {
+    this(self, self.store().log(), member, follow);
+  }
+
+  Child(LocalNode self, ReadableLog log, Member member, Follow follow) {
     this.self = self;
-    this.log = self.store().log();
+    this.log = log;
     this.member = member;
     this.follow = follow;
     this.rate = new ReplicationRate(self);

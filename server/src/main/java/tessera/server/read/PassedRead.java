@@ -16,10 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -27,10 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import tessera.cluster.api.ReadConsistency;
-import tessera.cluster.api.Service;
 import tessera.index.Json;
-import tessera.index.Refusal;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
@@ -41,7 +36,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One read on its way through a node of the {@link PreviousRelease}, on a thread of its own. It
+ * One read on its way through the {@link ReadProxy} to another node, on a thread of its own. It
  * goes on to another node if that one fails, falls silent or cannot serve, until it has begun to
  * answer.
  */
@@ -51,23 +46,23 @@ final class PassedRead {
   private static final int PIECE_BYTES = 64 << 10;
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
 
-  /** For this node to reach the snapshot of an answer. */
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Problem BEHIND =
+      Problem.of(LAGGING, "the nodes that answer for this one are behind what it has shown");
 
-  private final Service service;
-  private final PreviousRelease release;
+  private final ReadOrder order;
+  private final ReadProxy proxy;
   private final Exchange exchange;
   private final boolean namesItsSnapshot;
   private final Function<String, HttpRequest> requestTo;
 
   PassedRead(
-      Service service,
-      PreviousRelease release,
+      ReadOrder order,
+      ReadProxy proxy,
       Exchange exchange,
       boolean namesItsSnapshot,
       Function<String, HttpRequest> requestTo) {
-    this.service = service;
-    this.release = release;
+    this.order = order;
+    this.proxy = proxy;
     this.exchange = exchange;
     this.namesItsSnapshot = namesItsSnapshot;
     this.requestTo = requestTo;
@@ -76,10 +71,10 @@ final class PassedRead {
   /** Blocks until the exchange is answered. */
   void run() {
     List<String> tried = new ArrayList<>();
-    Problem last = Problem.of(LAGGING, "no node of the previous release is left to answer");
+    Problem last = Problem.of(LAGGING, "no node is left to answer for this one");
     try {
       while (tried.size() < MOST_TRIES && !exchange.isAbandoned()) {
-        Optional<String> node = release.nodes().choose(tried, ThreadLocalRandom.current());
+        Optional<String> node = proxy.nodes().choose(tried, ThreadLocalRandom.current());
         if (node.isEmpty()) {
           break;
         }
@@ -101,11 +96,16 @@ final class PassedRead {
   /** Answers the exchange, or says why another node should be tried. */
   private Optional<Problem> answerFrom(String node) throws InterruptedException {
     var sent =
-        release.http().sendAsync(requestTo.apply(node), HttpResponse.BodyHandlers.ofInputStream());
+        proxy.http().sendAsync(requestTo.apply(node), HttpResponse.BodyHandlers.ofInputStream());
     Future<?> watch = exchange.repeat(WATCH_INTERVAL, () -> endIfHopeless(node, sent));
     try (InputStream body = sent.get().body()) {
       if (sent.get().headers().firstValue("content-type").orElse("").equals(LINES)) {
-        stream(node, new BufferedInputStream(body));
+        var lines = new BufferedInputStream(body);
+        byte[] opening = firstLineOf(lines);
+        if (!isInOrder(opening)) {
+          return Optional.of(BEHIND);
+        }
+        stream(node, opening, lines);
         return Optional.empty();
       }
       return relay(sent.get().statusCode(), body.readAllBytes());
@@ -117,7 +117,7 @@ final class PassedRead {
   }
 
   private void endIfHopeless(String node, CompletableFuture<HttpResponse<InputStream>> sent) {
-    if ((exchange.isAbandoned() || !release.nodes().has(node)) && !sent.cancel(true)) {
+    if ((exchange.isAbandoned() || !proxy.nodes().has(node)) && !sent.cancel(true)) {
       var _ = sent.thenAccept(PassedRead::close);
     }
   }
@@ -133,12 +133,14 @@ final class PassedRead {
   private static Problem brokenOff(String node, Exception failure) {
     return Problem.of(
         LAGGING,
-        "%s, which answers for this node during the upgrade, has failed: %s"
+        "%s, which answers for this node, has failed: %s"
             .formatted(node, failure.getCause() == null ? failure : failure.getCause()));
   }
 
   private Optional<Problem> relay(int status, byte[] body) {
-    awaitSnapshotOf(body);
+    if (!isInOrder(body)) {
+      return Optional.of(BEHIND);
+    }
     if (status == 200) {
       exchange.reserveAnswer(body.length);
       exchange.respond(Response.json(body, body.length));
@@ -155,43 +157,29 @@ final class PassedRead {
     boolean isClientsAffair =
         problem.code().equals(OVERLOADED.wireName())
             || (namesItsSnapshot && problem.code().equals(TOO_STALE.wireName()));
-    if (problem.retryable() && !isClientsAffair) {
+    if ((problem.retryable() && !isClientsAffair) || order.excuses(problem.code())) {
       return Optional.of(Problem.of(LAGGING, problem.detail()));
     }
     exchange.respond(problem.toResponse(json));
     return Optional.empty();
   }
 
-  /** Throws a refusal unless this node has the snapshot that the JSON names, if it names one. */
-  private void awaitSnapshotOf(byte[] json) {
+  /** Whether the snapshot that the JSON names, if it names one, may be shown. */
+  private boolean isInOrder(byte[] json) {
     try (JsonParser members = Json.MAPPER.createParser(json)) {
       members.nextToken();
       for (String name = members.nextName(); name != null; name = members.nextName()) {
         members.nextToken();
         if (name.equals("token")) {
-          await(Token.parse(members.getString()));
-          return;
+          return order.admits(Token.parse(members.getString()));
         }
         members.skipChildren();
       }
     }
+    return true;
   }
 
-  private void await(Token snapshot) {
-    try {
-      service
-          .read(new ReadConsistency(List.of(snapshot), OptionalLong.empty(), false, PATIENCE))
-          .join()
-          .close();
-    } catch (CompletionException | Refusal behind) {
-      throw LAGGING.because("this node trails the one that answers for it during the upgrade");
-    }
-  }
-
-  /** Throws only before it has begun to answer. */
-  private void stream(String node, InputStream lines) throws IOException, InterruptedException {
-    byte[] opening = firstLineOf(lines);
-    awaitSnapshotOf(opening);
+  private void stream(String node, byte[] opening, InputStream lines) throws InterruptedException {
     var changes = new Semaphore(0);
     ResponseStream out = onLoop(() -> exchange.stream(LINES, changes::release));
     Runnable ending = out::finish;

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.cluster.api.PreviousNodes;
 import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.StandIns;
 import tessera.cluster.env.Network.Envelope;
 import tessera.cluster.env.RoundMessage.Propose;
 import tessera.cluster.env.RoundMessage.Voted;
@@ -198,7 +198,7 @@ class MixedReleasesTest extends PartitionScenario {
     cluster.runFor(ofSeconds(3));
   }
 
-  private static PreviousNodes previousNodesOf(Machine machine) {
+  private static StandIns previousNodesOf(Machine machine) {
     return machine.service().partitions().orElseThrow().previousNodes();
   }
 

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.verify.oracle.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.Partitioner;
 import tessera.sim.cluster.Cluster;
@@ -31,6 +30,7 @@ import tessera.store.config.ConfigChange;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
+import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
 
 /** A follower with more or fewer partitions has each listing once, and can take over. */

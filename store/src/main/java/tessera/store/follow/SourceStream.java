@@ -1,6 +1,7 @@
 package tessera.store.follow;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import tessera.store.checkpoint.Image;
 import tessera.store.id.GroupId;
@@ -28,7 +29,13 @@ public interface SourceStream {
   /** Whose log it is. */
   GroupId source();
 
+  /** See {@link tessera.store.part.SourceShare#lender}. */
+  Optional<GroupId> lender();
+
   Want want();
+
+  /** Whether it goes on by records, even if it wants none just now. */
+  boolean takesRecords();
 
   /** Takes the answer to {@link Records}. The files that they need may come later. */
   void copy(StreamPosition asked, List<LogRecord> records);

@@ -2,6 +2,7 @@ package tessera.store.part;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import tessera.store.id.GroupId;
@@ -58,6 +59,17 @@ public record SourceShare(GroupId group, int sourcePartitions) {
   /** Whether its segments have the listings of other partitions too. */
   public boolean isSplit() {
     return group.partitions() > sourcePartitions;
+  }
+
+  /**
+   * In a split, the partition that pulls this group's stream for all groups that copy it. It may be
+   * this one.
+   */
+  public Optional<GroupId> lender() {
+    GroupId source = sources().getFirst();
+    return Optional.of(source)
+        .filter(_ -> isSplit() && source.holdsListings())
+        .map(_ -> group.withPartition(source.partition()));
   }
 
   /** Whether another stream brings the rows that every partition has, which this part has too. */

@@ -77,11 +77,21 @@ final class CopyQueue implements SourceStream {
   }
 
   @Override
+  public Optional<GroupId> lender() {
+    return share.lender();
+  }
+
+  @Override
   public Want want() {
     if (wantedImage != null) {
       return image == null ? wantedImage : new Nothing();
     }
     return next == null || isFull() ? new Nothing() : new Records(next);
+  }
+
+  @Override
+  public boolean takesRecords() {
+    return next != null;
   }
 
   @Override

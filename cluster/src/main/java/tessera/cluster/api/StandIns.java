@@ -7,14 +7,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * The HTTP addresses of the partitions' nodes that serve, and run the previous release.
+ * The HTTP addresses of nodes that can answer a read in this one's place, such as the partitions'
+ * nodes that serve and run the previous release.
  *
  * @param fit those that are ready and near
- * @param takeReads whether this node must pass its reads to them, since some partition has no node
- *     of its own release
+ * @param takeReads whether this node must pass its reads to them, as when some partition has no
+ *     node of its own release
  */
-public record PreviousNodes(List<String> fit, List<String> others, boolean takeReads) {
-  public static final PreviousNodes NONE = new PreviousNodes(List.of(), List.of(), false);
+public record StandIns(List<String> fit, List<String> others, boolean takeReads) {
+  public static final StandIns NONE = new StandIns(List.of(), List.of(), false);
 
   public boolean has(String address) {
     return fit.contains(address) || others.contains(address);

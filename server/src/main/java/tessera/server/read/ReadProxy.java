@@ -1,5 +1,6 @@
 package tessera.server.read;
 
+import static tessera.index.Refusal.Code.LAGGING;
 import static tessera.index.Refusal.Code.OVERLOADED;
 
 import io.netty.handler.codec.http.QueryStringEncoder;
@@ -9,57 +10,70 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.api.Heir;
 import tessera.cluster.api.Partitions;
-import tessera.cluster.api.PreviousNodes;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
+import tessera.cluster.api.StandIns;
 import tessera.index.Json;
+import tessera.index.Refusal;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
+import tessera.store.id.Token;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Passes reads to the previous release's nodes, over HTTP and with the client's own key, while some
- * partition has no node of this release. So one release answers the whole of each.
+ * Passes reads to other nodes, over HTTP and with the client's own key. They go to the previous
+ * release's while some partition has no node of this release, so that one release answers the whole
+ * of each. After a change of layout they go to the {@link Heir}.
  *
  * <p>This node's snapshots must not go back, whoever answers. So a read of the newest is sent with
- * the token of this node's, and a {@link PassedRead} waits until this node has its answer's.
+ * the token of this node's, and its answer waits until this node has that snapshot. For an heir,
+ * {@link HeirsSnapshots} sees to that.
  */
-public final class PreviousRelease implements AutoCloseable {
+public final class ReadProxy implements AutoCloseable {
   private static final int MAX_OPEN_READS = 1024;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
 
   /** Longer than any read may wait for its snapshot and then take. */
   private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
 
+  /** For this node to reach the snapshot of an answer. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
   /** A request's text may hold half of a surrogate pair, which UTF-8 cannot. */
   private static final ObjectWriter ASCII =
       Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
-  private static final String TOKEN = "token";
-  private static final String WAIT = "wait_ms";
+  static final String TOKEN = "token";
+  static final String WAIT = "wait_ms";
 
   private record Target(String pathAndQuery, String method, HttpRequest.BodyPublisher body) {}
 
   private final Service service;
   private final Optional<SSLContext> tls;
+  private final HeirsSnapshots ofHeir = new HeirsSnapshots();
   private final Semaphore openReads = new Semaphore(MAX_OPEN_READS);
   private @Nullable HttpClient http;
 
   /** {@code tls} trusts the other nodes' certificates. Without it they speak plain HTTP. */
-  public PreviousRelease(Service service, Optional<SSLContext> tls) {
+  public ReadProxy(Service service, Optional<SSLContext> tls) {
     this.service = service;
     this.tls = tls;
   }
@@ -95,6 +109,17 @@ public final class PreviousRelease implements AutoCloseable {
         });
   }
 
+  /** The same for a path that any node with the cluster's writes answers by itself. */
+  public Consumer<Exchange> orGetFromHeir(String path, Consumer<Exchange> own) {
+    return onlyToHeir(orGet(path, _ -> Map.of(), own), own); }
+
+/** The same for a read that the previous release does not have. */
+public Consumer<Exchange> orPostToHeir(String path, Consumer<Exchange> own) { return onlyToHeir(orPost(path, own), own); }
+
+private Consumer<Exchange> onlyToHeir(Consumer<Exchange> passed, Consumer<Exchange> own) {
+return exchange -> (service.heir().isPresent() ? passed : own).accept(exchange);
+  }
+
   private Consumer<Exchange> or(
       Consumer<Exchange> own, BiFunction<Exchange, ObjectNode, Target> form) {
     return exchange -> {
@@ -106,8 +131,12 @@ public final class PreviousRelease implements AutoCloseable {
     };
   }
 
-  PreviousNodes nodes() {
-    return service.partitions().map(Partitions::previousNodes).orElse(PreviousNodes.NONE);
+  StandIns nodes() {
+    return service
+        .heir()
+        .map(Heir::nodes)
+        .or(() -> service.partitions().map(Partitions::previousNodes))
+        .orElse(StandIns.NONE);
   }
 
   /** Nearly every node ends without having needed it. */
@@ -134,8 +163,11 @@ public final class PreviousRelease implements AutoCloseable {
   private void pass(Exchange exchange, Function<ObjectNode, Target> form) {
     Arguments arguments = Arguments.of(exchange);
     ObjectNode members = Json.MAPPER.createObjectNode().setAll(arguments.rest());
-    if (namesItsSnapshot(members)) {
-      send(exchange, form.apply(members), /* namesItsSnapshot= */ true);
+    boolean isNamed = namesItsSnapshot(members);
+    Heir heir = service.heir().orElse(null);
+    if (heir != null || isNamed) {
+      ReadOrder order = heir == null ? this::await : ofHeir.orderOf(members, isNamed, heir.last());
+      send(exchange, () -> form.apply(members), isNamed, order);
       return;
     }
     ReadConsistency terms = ConsistencyParser.take(arguments, null, /* newest= */ false);
@@ -147,20 +179,34 @@ public final class PreviousRelease implements AutoCloseable {
         read -> {
           members.put(TOKEN, read.token().encode()).put(WAIT, waitMillis);
           read.release();
-          send(exchange, form.apply(members), /* namesItsSnapshot= */ false);
+          send(exchange, () -> form.apply(members), /* namesItsSnapshot= */ false, this::await);
         });
+  }
+
+  /** Throws a refusal unless this node reaches the snapshot. */
+  private boolean await(Token snapshot) {
+    try {
+      service
+          .read(new ReadConsistency(List.of(snapshot), OptionalLong.empty(), false, PATIENCE))
+          .join()
+          .close();
+      return true;
+    } catch (CompletionException | Refusal behind) {
+      throw LAGGING.because("this node trails the one that answers for it during the upgrade");
+    }
   }
 
   private static boolean namesItsSnapshot(JsonNode members) {
     return members.hasNonNull("at")
         || (members.hasNonNull("after") && !members.path("newest").booleanValue(false))
-        || members.path("searches").valueStream().anyMatch(PreviousRelease::namesItsSnapshot);
+        || members.path("searches").valueStream().anyMatch(ReadProxy::namesItsSnapshot);
   }
 
-  private void send(Exchange exchange, Target target, boolean namesItsSnapshot) {
+  private void send(
+      Exchange exchange, Supplier<Target> form, boolean namesItsSnapshot, ReadOrder order) {
+
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
-            .method(target.method, target.body)
             .header("Tessera-Cluster", Long.toString(service.clusterId()))
             .timeout(ANSWER_TIMEOUT);
     if (exchange.key() != null) {
@@ -169,13 +215,19 @@ public final class PreviousRelease implements AutoCloseable {
     String scheme = tls.isPresent() ? "https://" : "http://";
     var read =
         new PassedRead(
-            service,
+            order,
             this,
             exchange,
             namesItsSnapshot,
-            node -> request.uri(URI.create(scheme + node + target.pathAndQuery)).build());
+            node -> {
+              Target target = form.get();
+              return request
+                  .method(target.method, target.body)
+                  .uri(URI.create(scheme + node + target.pathAndQuery))
+                  .build();
+            });
     if (!openReads.tryAcquire()) {
-      throw OVERLOADED.because("this node is passing too many reads to the previous release");
+      throw OVERLOADED.because("this node is passing too many reads on");
     }
     Thread.startVirtualThread(
         () -> {
