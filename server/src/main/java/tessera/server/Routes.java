@@ -95,7 +95,12 @@ final class Routes implements Application {
         "searches",
         queued(proxy.orPost("/v1/searches", searches::searches)));
     for (String method : List.of("GET", "POST")) {
-      add(SEARCH, method, "/v1/suggest", "suggest", queued(proxy.orPostToHeir("/v1/suggest", searches::suggest)));
+      add(
+          SEARCH,
+          method,
+          "/v1/suggest",
+          "suggest",
+          queued(proxy.orPostToHeir("/v1/suggest", searches::suggest)));
     }
     for (String path : List.of("/v1/search", "/v1/searches", "/v1/suggest")) {
       add(PUBLIC, "OPTIONS", path, PREFLIGHT, exchange -> exchange.respond(MAY_SEND_A_KEY));
@@ -147,7 +152,12 @@ final class Routes implements Application {
         "synonyms",
         proxy.orGetFromHeir("/v1/config/synonyms", configs::synonyms));
     add(ADMIN, "PUT", "/v1/config/synonyms", "set_synonyms", changes::setSynonyms);
-    add(ADMIN, "GET", "/v1/config/ranking", "ranking", proxy.orGetFromHeir("/v1/config/ranking", configs::ranking));
+    add(
+        ADMIN,
+        "GET",
+        "/v1/config/ranking",
+        "ranking",
+        proxy.orGetFromHeir("/v1/config/ranking", configs::ranking));
     add(ADMIN, "PATCH", "/v1/config/ranking", "set_ranking", changes::setRanking);
     add(ADMIN, "PUT", "/v1/config/models", "set_model", MAX_BATCH_BYTES, changes::setModel);
     add(ADMIN, "PATCH", "/v1/config/limits", "set_limits", changes::setLimits);

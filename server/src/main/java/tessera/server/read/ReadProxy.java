@@ -111,13 +111,16 @@ public final class ReadProxy implements AutoCloseable {
 
   /** The same for a path that any node with the cluster's writes answers by itself. */
   public Consumer<Exchange> orGetFromHeir(String path, Consumer<Exchange> own) {
-    return onlyToHeir(orGet(path, _ -> Map.of(), own), own); }
+    return onlyToHeir(orGet(path, _ -> Map.of(), own), own);
+  }
 
-/** The same for a read that the previous release does not have. */
-public Consumer<Exchange> orPostToHeir(String path, Consumer<Exchange> own) { return onlyToHeir(orPost(path, own), own); }
+  /** The same for a read that the previous release does not have. */
+  public Consumer<Exchange> orPostToHeir(String path, Consumer<Exchange> own) {
+    return onlyToHeir(orPost(path, own), own);
+  }
 
-private Consumer<Exchange> onlyToHeir(Consumer<Exchange> passed, Consumer<Exchange> own) {
-return exchange -> (service.heir().isPresent() ? passed : own).accept(exchange);
+  private Consumer<Exchange> onlyToHeir(Consumer<Exchange> passed, Consumer<Exchange> own) {
+    return exchange -> (service.heir().isPresent() ? passed : own).accept(exchange);
   }
 
   private Consumer<Exchange> or(

@@ -4,15 +4,22 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.PromotionTerms;
+import tessera.cluster.env.FollowMessage;
+import tessera.cluster.env.LogMessage;
 import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Cluster;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.id.Lineage.Role;
+import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
+import tessera.store.log.Edit;
 
 /** A forced recovery on either side, of clusters with one partition, which can lose anything. */
 class FollowerRecoveryTest extends FollowerScenario {
@@ -135,5 +142,59 @@ class FollowerRecoveryTest extends FollowerScenario {
     assertThat(saveBatch().clusterId()).isNotIn(kept.clusterId(), lost.clusterId());
     assertThat(refusalOf(cluster.primary(), after(kept))).isEmpty();
     assertThat(refusalOf(cluster.primary(), after(lost))).contains(Code.WRITE_LOST);
+  }
+
+  @Test
+  void aFollowerTakesOverInDoubtWhileItsFirstImageIsUncommitted() {
+    start(Layout.of(2));
+    cluster.save(W);
+    follower = cluster.newFollower(cluster.layout());
+    var uncopied = drop(across(FollowMessage.Copy.class));
+    follower.machines().forEach(Machine::start);
+    cluster.runFor(ofSeconds(2));
+    var uncommitted =
+        drop(Cluster.carrying(LogMessage.Ack.class).and(Cluster.sentTo(follower.primary())));
+    uncopied.lift();
+    cluster.await(
+        "the image is logged",
+        () ->
+            follower.machines().stream()
+                .allMatch(
+                    node ->
+                        hasLoggedAfter(node, LogPosition.START, Edit.Copy.class)
+                            && hasSynced(node, node.store().log().last().position())));
+    follower.machines().forEach(Machine::kill);
+    follower.standbys().getFirst().wipe();
+    uncommitted.lift();
+
+    follower.machines().forEach(Machine::start);
+
+    assertLevel();
+  }
+
+  @Test
+  void aNewFollowerStartsOverIfItsOnlyOpeningIsDamaged() {
+    start(Layout.of(2));
+    follower = cluster.newFollower(cluster.layout());
+    var unsent = drop(logTo(follower.machines().toArray(Machine[]::new)));
+    follower.machines().forEach(Machine::start);
+    cluster.runFor(ofSeconds(1));
+    Machine first =
+        follower.machines().stream()
+            .filter(node -> hasLogged(node, new LogPosition(2)))
+            .findAny()
+            .orElseThrow();
+    byte[] config = first.store().log().read(first.store().log().last().position()).bytes();
+    first.kill();
+    String log =
+        first.disk().list().stream()
+            .filter(name -> name.startsWith("log-"))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    first.flipByte(log, config.length / 2);
+    unsent.lift();
+    first.start();
+
+    assertLevel();
   }
 }

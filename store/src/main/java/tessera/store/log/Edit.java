@@ -3,6 +3,7 @@ package tessera.store.log;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.index.updates.PatchSet;
 import tessera.store.config.Config;
 import tessera.store.config.Formats;
@@ -190,15 +191,21 @@ public sealed interface Edit {
    * Opens an epoch. If seq jumps, committed writes may have been given up.
    *
    * @param sharedBeforeMillis see {@link tessera.store.keys.KeyLosses.Loss}
+   * @param follower what the coordinators know the cluster to be, if the log does not. It is no
+   *     record of its own, since all logs must open alike.
    */
-  record Lead(SeqJump jump, long sharedBeforeMillis) implements Edit {
+  record Lead(SeqJump jump, long sharedBeforeMillis, @Nullable Lineage follower) implements Edit {
     public Lead(SeqJump jump) {
       this(jump, 0);
     }
 
+    public Lead(SeqJump jump, long sharedBeforeMillis) {
+      this(jump, sharedBeforeMillis, null);
+    }
+
     @Override
     public int logFormat() {
-      return sharedBeforeMillis == 0 ? jump.logFormat() : Formats.SIXTH_LOG;
+      return sharedBeforeMillis == 0 && follower == null ? jump.logFormat() : Formats.SIXTH_LOG;
     }
   }
 
@@ -239,7 +246,7 @@ public sealed interface Edit {
     }
   }
 
-  /** Changes the lineage of a cluster with one partition, or of a new follower's group. */
+  /** Changes the lineage of a cluster with one partition. */
   record Turn(Lineage next) implements Edit {
     @Override
     public int logFormat() {

@@ -51,7 +51,8 @@ import tessera.store.round.SharedState;
  *             versionFloor floorSince versionUnit:i8                   from format 4
  * EPOCH   = 5 jump:i8
  * EPOCH   = 20 jump:i8 sharedBeforeMillis                              unless that is 0
- * GROUP   = 6 bytes
+ * EPOCH   = 27 jump:i8 sharedBeforeMillis lineage                      if it begins to follow
+ *  GROUP   = 6 bytes
  * MERGE   = 7 partId... part? rounds:part... positions patches         if it has rounds
  * CONFIG  = 8 as 4                                                     if the log skipped format 2
  * CONFIG  = 16 bytes                                                   from format 6: a {@link Config} in CBOR
@@ -99,6 +100,7 @@ public final class EditCodec {
   private static final byte COPY = 24;
   private static final byte ROUND_OF_COPY = 25;
   private static final byte ADOPT = 26;
+  private static final byte EPOCH_OF_FOLLOWER = 27;
   private static final int HAS_CONFIG = 1;
   private static final int HAS_MARK = 2;
   private static final byte CONFIG_BY_NAME = 16;
@@ -123,7 +125,14 @@ public final class EditCodec {
         }
         writeConfig(out, config);
       }
-      case Edit.Lead(SeqJump jump, long sharedBeforeMillis) -> {
+      case Edit.Lead(SeqJump jump, long sharedBeforeMillis, Lineage follower)
+          when follower != null -> {
+        out.writeByte(EPOCH_OF_FOLLOWER);
+        jump.write(out);
+        out.writeVLong(sharedBeforeMillis);
+        follower.write(out);
+      }
+      case Edit.Lead(SeqJump jump, long sharedBeforeMillis, _) -> {
         out.writeByte(sharedBeforeMillis == 0 ? EPOCH : EPOCH_SHARING_KEYS);
         jump.write(out);
         if (sharedBeforeMillis != 0) {
@@ -224,6 +233,7 @@ public final class EditCodec {
           new Edit.Configure(readConfig(in, type));
       case EPOCH -> new Edit.Lead(SeqJump.read(in));
       case EPOCH_SHARING_KEYS -> new Edit.Lead(SeqJump.read(in), in.readVLong());
+      case EPOCH_OF_FOLLOWER -> new Edit.Lead(SeqJump.read(in), in.readVLong(), Lineage.read(in));
       case ANCESTORS -> readAncestors(in);
       case ALIGN -> readAlign(in);
       case OFFSETS -> new Edit.Offsets(SourceOffsets.read(in));

@@ -37,6 +37,6 @@ public record ValidLogEnd(LogId last, LogId beforeOpening) {
 
   private static boolean onlyOpens(Edit edit) {
     return edit instanceof Edit.Ancestors
-        || (edit instanceof Edit.Lead(SeqJump jump, _) && jump != SeqJump.NONE);
+        || (edit instanceof Edit.Lead(SeqJump jump, _, _) && jump != SeqJump.NONE);
   }
 }

@@ -100,11 +100,9 @@ public final class LogTail {
           jump == SeqJump.NONE
               ? 0
               : SharedKeys.beforeMillis(manifestLog.committed(), manifestLog.log(), epoch);
-      tail.write(new Edit.Lead(jump, sharedBeforeMillis), List.of());
-      if (recorded != null && beginsToFollow) {
-        // Before the configuration, so that no snapshot of a new follower passes for an owner's.
-        tail.write(new Edit.Turn(recorded), List.of());
-      }
+      // Before the configuration, so that no snapshot of a new follower passes for an owner's.
+      tail.write(
+          new Edit.Lead(jump, sharedBeforeMillis, beginsToFollow ? recorded : null), List.of());
       if (!manifestLog.staged().isReadable()) {
         tail.write(new Edit.Configure(initial.raisedTo(Formats.LEAST_WRITTEN)), List.of());
       }

@@ -7,10 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tessera.index.segment.LegacyPatches;
-import tessera.index.segment.LiveSegment;
 import tessera.store.changes.ChangeHistory;
 import tessera.store.changes.IdRun;
 import tessera.store.config.AncestorCluster;
@@ -138,7 +135,10 @@ public final class Replay {
       case Edit.Merge merge -> merge(merge);
       case Edit.Reclaim reclaim -> reclaimed = reclaim;
       case Edit.Configure configure -> configure(configure);
-      case Edit.Lead lead -> lead(lead);
+      case Edit.Lead lead -> {
+        lead(lead);
+        Optional.ofNullable(lead.follower()).ifPresent(this::turn);
+      }
       case Edit.Ancestors(List<Long> clusterIds) -> {
         standAlone(history.lastEpoch().leapLackedBy(record.id().epoch()));
         history = history.descendingFrom(clusterIds);
@@ -397,23 +397,7 @@ public final class Replay {
       }
     }
     addKeys(commit.keys());
-    List<Edit.Patching> patchings =
-        commit.patchings().stream()
-            .filter(patching -> !parts.lostParts().has(patching.segment()))
-            .map(this::upgraded)
-            .toList();
-    for (Edit.Removal removal : commit.removals()) {
-      if (!parts.lostParts().has(removal.segment())) {
-        change(
-            removal.segment(),
-            segment -> segment.delete(parts.ownPositions(segment, removal.positions())));
-      }
-    }
-    for (Edit.Patching patching : patchings) {
-      change(
-          patching.segment(),
-          segment -> segment.patch(parts.ownPatches(segment, patching.patches())));
-    }
+    new SegmentChanges(this::segmentsOf, parts, record.id()).apply(commit);
   }
 
   private void merge(Edit.Merge merge) {
@@ -563,29 +547,6 @@ public final class Replay {
 
   private List<StoredSegment> segmentsOf(PartId.Kind kind) {
     return kind == PartId.Kind.VERSIONS ? versions : segments;
-  }
-
-  /** Translating reads the segment, and so comes before any change. */
-  private Edit.Patching upgraded(Edit.Patching patching) {
-    PartId id = patching.segment();
-    LiveSegment live = segmentsOf(id.kind()).get(indexOf(id)).live();
-    return new Edit.Patching(id, LegacyPatches.upgrade(patching.patches(), live));
-  }
-
-  private void change(PartId segment, UnaryOperator<StoredSegment> change) {
-    List<StoredSegment> family = segmentsOf(segment.kind());
-    int index = indexOf(segment);
-    family.set(index, change.apply(family.get(index)));
-  }
-
-  private int indexOf(PartId segment) {
-    List<StoredSegment> family = segmentsOf(segment.kind());
-    for (int index = 0; index < family.size(); index++) {
-      if (family.get(index).id().equals(segment)) {
-        return index;
-      }
-    }
-    throw new IllegalStateException("record " + record.id() + " names " + segment.name());
   }
 
   private void require(boolean holds, String otherwise) {

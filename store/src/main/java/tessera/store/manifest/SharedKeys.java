@@ -34,6 +34,10 @@ final class SharedKeys {
         !at.isAfter(log.last().position());
         at = at.next()) {
       LogRecord record = log.read(at);
+      if (record.edit() instanceof Edit.Copy || record.edit() instanceof Edit.DecideCopy) {
+        // Its runs may be merged ones, or an image's, which lie in files of their own.
+        return 0;
+      }
       for (Part part : record.edit().parts()) {
         if (part.id().kind() == PartId.Kind.KEYS && !(record.edit() instanceof Edit.Merge)) {
           millis = Math.min(millis, new KeyRun(part, log.locate(record, part)).oldestMillis());

@@ -31,7 +31,7 @@ final class RetainedParts {
   private static final long SETTINGS_BYTES_PER_CHARACTER = 16;
 
   private static final class Shared {
-    final StoredPart part;
+    StoredPart part;
     final long heapBytes;
     int states;
 
@@ -57,6 +57,10 @@ final class RetainedParts {
     for (StoredPart part : used) {
       Shared shared =
           parts.computeIfAbsent(part.id(), _ -> new Shared(part, partBytes(part, manifest)));
+      if (shared.part.extent().file() != part.extent().file()) {
+        // A follower may be brought a part again, and only the newest place outlasts this entry.
+        shared.part = part;
+      }
       heapBytes += shared.states++ == 0 ? shared.heapBytes : 0;
       newestHeapBytes += shared.heapBytes;
     }
