@@ -67,9 +67,9 @@ The rules and `cuts.pml` speak of an inbox and cuts. The code has the case in wh
 | `RESYNC` | Such a round, whose `PREPARE`s hold images |
 | `AskFence`, `Ready` | `AskTurn`, with the lineage that the follower has committed |
 | A recorded `TAKE` (rules 18 and 23) | Only a `RELEASE` is recorded. A follower that may have lost a `TAKE` takes over again past all its earlier epochs, and seq jumps. `tokens.pml` has that rule; `promotion.pml` still records the `TAKE`. If the fence is lost too, neither takes writes until `recover --new-cluster`. |
-| Relaying | It passes writes on, and refuses reads. |
-| Each byte crosses once | For equal layouts and joins. Each group of a split pulls from the source by itself. |
-| Rule 9's runs of changed ids | A follower of another layout keeps none, so a feed's position does not carry over. |
+| Relaying | It passes writes on over the link, and [reads over HTTP](after-a-change-of-layout.md). |
+| Each byte crosses once | Yes. In a split the lowest partition lends what it pulls. |
+| Rule 9's runs of changed ids | They are kept whole, and a scan passes over other partitions' ids. |
 
 ## What is kept where
 
@@ -88,7 +88,7 @@ Neither cluster ever reads the other's coordinators.
 ## Following
 
 A *stream* is one source group's log, as one follower group copies it. Partition f of F takes the streams of the partitions s of S for which s and f are equal modulo the smaller of S and F. The ordering group takes the ordering group's.
-If the source has one partition, all take its one log. Where several groups need one stream, the lowest was to pull it for the others. That is not built.
+If the source has one partition, all take its one log. Where several groups need one stream, the lowest pulls it for the others.
 
 1. The source ships only committed records (`SHIPS_UNCOMMITTED`). A follower is in no roster or `MergeGate`. Its images and live streams are pinned, within the usual limits.
 2. A stream goes on only from a `LogId` that the source's log has (`NO_CHECK_OF_THE_LOG`), and only from a cluster that has recorded the `TAKE` of the timeline that the follower awaits (`COPIES_AN_OLDER_TIMELINE`). So a cut never goes back.
@@ -277,7 +277,7 @@ All were weighed on paper.
 ## What is left to build
 
 - **The forced promotion** (rules 19 to 21 and 30; [since built](forced-promotion.md)). A follower is whole at its last round, so its `TAKE` needs no poll: it is a turn with a new history id, an ancestor and a jump. Deposing the old region is the larger part. Until then `recover --new-cluster` is accepted on a follower that has lost its source. It gives the same state and tokens, but deposes nobody.
-- **Relaying of reads** by an old cluster of another layout, and the feed's positions across layouts.
+- **Relaying of reads** by an old cluster of another layout, and the feed's positions across layouts ([since built](after-a-change-of-layout.md), as is the one crossing).
 - **One crossing for a split,** and hashing a merged segment's ids off the loop. Today each node of a split does that as it applies the merge.
 - **An image reuses nothing in memory.** It opens every segment anew on the loop, even one that the follower had.
 - **A forced recovery of a follower's partition** rests on the ordinary rules between groups, and has one scenario.

@@ -64,13 +64,13 @@ A seed took about 7 s of a crowded core, so CI runs four for each core.
 | run | result |
 | --- | --- |
 | One partition, 500,000 listings, 60,000 updates a second asked for | The source reached 24,000 a second. The follower's own figure for its lag had a median of 211 ms, a p99 of 2.6 s and a maximum of 3.0 s. It needed no second copy. |
-| One partition, 200,000 listings, 16,000 updates a second, clients on both, two promotions | From the fence to the new owner's opening took 236 and 127 ms, by the nodes' logs. The drain before the fence is not in that. 52 writes got `unavailable` and about 1,200 `overloaded`, whose cause was not traced. |
+| One partition, 200,000 listings, 16,000 updates a second, clients on both, two promotions | From the fence to the new owner's opening took 236 and 127 ms, by the nodes' logs. The drain before the fence is not in that. 52 writes got `unavailable` and about 1,200 `overloaded`, which was [traced later](after-a-change-of-layout.md#the-soaks-refusals). |
 | Two partitions, 50,000 listings, 5,000 updates a second asked for, clients on both, two promotions | The source itself was swamped, with rounds of up to 4.7 s, and the first promotion succeeded only as the writes ended. The checker found no violation in 1,165 batches and 8,390 reads, and an exact end state. |
 
 A time limit ended the first two runs before the checker had given its verdict.
 
 ## Not done
 
-- Each byte crosses once only if the follower has no more partitions than its source. Otherwise every group that needs a stream pulls it for itself.
+- Each byte crosses once only if the follower has no more partitions than its source. Otherwise every group that needs a stream pulled it for itself, [until one lent it](after-a-change-of-layout.md).
 - The lag at 60,000 updates a second, what a follower costs the source, and a real link of 70 ms have not been measured.
 - The source's merges do not wait for the follower, so a large one holds up the stream until its delta has crossed.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,25 @@ class PromotionTest extends FollowerScenario {
     assertThat(images).isEmpty();
     assertThat(tokens).extracting(Token::clusterId).containsOnly(tokens.getFirst().clusterId());
     assertHonouredEverywhere(tokens);
+  }
+
+  @Test
+  void noWriteThroughAnyNodeIsRefusedOnTheWay() {
+    startBoth();
+    List<Machine> nodes =
+        cluster.withPartner().stream().flatMap(side -> side.machines().stream()).toList();
+    List<CompletableFuture<WriteOutcome>> answers = new ArrayList<>();
+    for (int write = 0; write < 200; write++) {
+      answers.add(cluster.put(nodes.get(write % nodes.size()), "id" + write));
+      if (write == 20) {
+        var _ = follower.primary().call(Service::promote);
+      }
+      cluster.runFor(ofMillis(10));
+    }
+
+    assertThat(lineageOf(follower).role()).isEqualTo(Role.OPEN);
+    assertThat(answers.stream().map(answer -> cluster.await(answer)))
+        .hasOnlyElementsOfType(WriteOutcome.Saved.class);
   }
 
   @Test
