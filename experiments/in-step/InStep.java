@@ -40,7 +40,7 @@ public final class InStep {
         urls.add(Path.of(entry).toUri().toURL());
       }
       var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
-      builds.add((BiFunction<byte[], Boolean, byte[]>) loader.loadClass("Player")
+      builds.add((BiFunction<byte[], Boolean, byte[]>) loader.loadClass(System.getProperty("player", "Player"))
           .getConstructor(Path.class, Path.class).newInstance(Path.of(args[0]), Path.of(args[2], "copy-" + i)));
     }
     int[][] nanos = new int[builds.size()][end];

@@ -11,7 +11,7 @@ shift 4
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 javac -d "$work/main" "$here/InStep.java"
-javac -proc:none -cp "$1/*" -d "$work/player" "$here/Player.java"
+javac -proc:none -cp "$1/*" -d "$work/player" "$here/Player.java" "$here/GatherPlayer.java"
 builds=()
 for lib in "$@"; do
   builds+=("$work/player/$(printf ':%s' "$lib"/*.jar)")
