@@ -87,6 +87,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Should rounds overlap?](overlapping-rounds.md)
 - [Reading all partitions at one seq](gatherer.md)
 - [A search across partitions](search-across-partitions.md)
+- [Asking each partition for less](asking-for-less.md)
+- [The same text goes to the same nodes](routing-by-text.md)
 - [The channel for asks](ask-channel.md)
 - [Sharing packets, and who gets a core](sharing-packets.md)
 - [Balancing the rows, and hedging sooner](balancing-rows.md)
@@ -155,6 +157,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [One executor for a results page](page-executor.md)
 - [Making matching cheaper](matching-speed.md)
 - [The window, its scores, and the facets' rows](window-and-scores.md)
+- [What a page costs in a large partition, and why it has no depth in rank](pages-at-size.md)
+- [The cache of matches in a large partition](match-cache-at-size.md)
 - [Products with variants](variants.md)
 - [Text at search time](text-at-search-time.md)
 

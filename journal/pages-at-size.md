@@ -63,7 +63,7 @@ We weighed two depths that need no configuration, on paper:
 
 ## Smaller windows
 
-Searches that give up words score 300 listings, and could save about a tenth by scoring 100. That is 3% of all the time at 4M. Each rule applies to queries of up to five words, and was judged [as before](cheaper-pages.md#how-rules-were-judged), with other slips and no manufacturer.
+Searches that give up words score 300 listings, and by the profile could save about a tenth by scoring 100. That is 3% of all the time at 4M. Each rule applies to queries of up to five words, and was judged [as before](cheaper-pages.md#how-rules-were-judged), with other slips and no manufacturer.
 
 | rule | WANDS | designed | mistyped | Amazon's titles | Google's titles |
 | --- | --- | --- | --- | --- | --- |
@@ -72,8 +72,8 @@ Searches that give up words score 300 listings, and could save about a tenth by 
 | And words are given up until 50 match | 0.7614 | 0.7561 | 0.7129 | 1,089 / 842 | 1,264 / 1,062 |
 | Until 24 | 0.7606 | 0.7549 | 0.7153 | 1,088 / 842 | 1,260 / 1,059 |
 | Until 10 | 0.7549 | 0.7542 | 0.7195 | 1,088 / 842 | 1,257 / 1,057 |
-| A window of 64 for all | 0.7618 | 0.7584 | 0.7139 | 1,089 / 842 | 1,265 / 1,063 |
-| A window of 48 | 0.7607 | 0.7563 | 0.7126 | 1,089 / 842 | 1,261 / 1,060 |
+| A window of 64, also with all the words | 0.7618 | 0.7584 | 0.7139 | 1,089 / 842 | 1,265 / 1,063 |
+| The same with 48 | 0.7607 | 0.7563 | 0.7126 | 1,089 / 842 | 1,261 / 1,060 |
 
 Most differences may be chance, but every rule is lower under the designed schema and finds fewer of Google's titles. None was taken.
 
@@ -89,5 +89,5 @@ three fifths to scan its text, a quarter to unpack it, and a tenth to fetch it. 
 
 ## Wrong guesses
 
-- We expected the searches that give up words to be what grows. They get rarer as the catalogue grows, so they are a quarter of the time at every size.
+- We expected the searches that give up words to be what grows. They get rarer as the catalogue grows, so they are a quarter to a third of the time at every size.
 - We expected to confirm the 2.4 times. Most of it had already gone.
