@@ -160,6 +160,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [What a page costs in a large partition, and why it has no depth in rank](pages-at-size.md)
 - [The cache of matches in a large partition](match-cache-at-size.md)
 - [Products with variants](variants.md)
+- [A shop's own ranking, and composed pages](own-ranking.md)
 - [Text at search time](text-at-search-time.md)
 
 ## Serving, overload and warm-up
