@@ -18,8 +18,10 @@ public sealed interface WriteMessage extends Message {
    * A client's batch, on its way to the primary.
    *
    * @param wantedAt the client was seen waiting after this.
+   * @param onInvalid has the name under which 0.5.0 sends it
    */
-  record Forward(long id, byte[] body, @Nullable String key, ClockReading wantedAt, WriteMode mode)
+  record Forward(
+      long id, byte[] body, @Nullable String key, ClockReading wantedAt, WriteMode onInvalid)
       implements WriteMessage {
     public Forward(long id, byte[] body, @Nullable String key, ClockReading wantedAt) {
       this(id, body, key, wantedAt, WriteMode.REFUSE);

@@ -143,7 +143,7 @@ public final class WriteAdmission {
     parser.add(
         write.body().length,
         () ->
-            Batch.parse(write.body(), write.key(), write.mode(), schema, partitions, lines)
+            Batch.parse(write.body(), write.key(), write.onInvalid(), schema, partitions, lines)
                 .readyFor(formats),
         batch ->
             ticket.join(

@@ -54,7 +54,7 @@ public final class WriteRelay {
     CompletableFuture<WriteOutcome> outcome =
         body.resize(batch.body().length)
             ? writes.write(
-                batch.body(), batch.key(), batch.mode(), sender(batch.id(), reply), onWorking)
+                batch.body(), batch.key(), batch.onInvalid(), sender(batch.id(), reply), onWorking)
             : completedFuture(WriteBudget.SPENT);
     return outcome.whenComplete((_, _) -> body.close());
   }
