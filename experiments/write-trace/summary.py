@@ -14,6 +14,7 @@ WANTED = ("updates/s|ack p(50|99) ms|ack missed|searchable (p99|max)|searches/s|
 table = [re.sub(r"\s\s+", " ", line.strip()) for line in open(f"{out}/table.txt")]
 print("; ".join(line for line in table[1:] if re.search(WANTED, line)))
 rows = list(csv.DictReader(open(f"{out}/tessera-0.csv")))
+print("most segments:", max(float(row["segments"] or 0) for row in rows[-seconds:]))
 print("ack p99 by second:", " ".join(str(round(min(9999, float(row["ack_p99_ms"] or 0)))) for row in rows[:100]))
 log = open(f"{out}/logs/tessera-0/server-{node}.log").read()
 events = [(int(at), kind, int(micros) / 1000) for at, kind, micros in re.findall(r"^T (\d+) (\S+) (\d+)$", log, re.M)]

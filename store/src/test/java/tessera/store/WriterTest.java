@@ -109,7 +109,7 @@ class WriterTest {
     rig.loop.holdUp(Lane.MERGE);
     rig.save(puts(0, 3000, 1).replace("kettle", "kettle ".repeat(220)));
 
-    assertThat(rig.store.stats().segments()).isEqualTo(6);
+    assertThat(rig.store.stats().segments()).isEqualTo(4);
     assertThat(rig.stockAt(1)).hasSize(3000);
   }
 

@@ -34,6 +34,14 @@ final class MergeBackpressure {
     return debt <= maxDebt / 2;
   }
 
+  /**
+   * Each tier has its own allowance, so that a small merge never waits behind a large one. It is
+   * low while merges keep up, since one that waits takes more parts and saves them a rewrite.
+   */
+  int mostRunningPerTier() {
+    return debt > maxDebt / 4 ? 4 : 2;
+  }
+
   int debt() {
     return debt;
   }

@@ -49,9 +49,6 @@ public final class MergeScheduler {
   /** A run lives as long as its newest key, so old keys are not merged with new ones. */
   private static final Duration MAX_MERGED_KEY_AGE = Duration.ofMinutes(4);
 
-  /** Each tier has its own allowance, so that a small merge never waits behind a large one. */
-  private static final int MAX_RUNNING_PER_TIER = 2;
-
   /** Rewrites for a change of schema take no more than this many cores from writes. */
   private static final int MAX_RUNNING_ALONE = 2;
 
@@ -433,7 +430,7 @@ public final class MergeScheduler {
     long outputBytes = inputs.stream().mapToLong(Candidate::outputBytes).sum();
     int tier = policy.tierOf(inputs.stream().mapToLong(Candidate::liveBytes).max().orElseThrow());
     long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
-    if (running < MAX_RUNNING_PER_TIER) {
+    if (running < backpressure.mostRunningPerTier()) {
       context
           .space()
           .reserve(outputBytes * roomFactor())

@@ -32,6 +32,14 @@ class MergeBackpressureTest {
     assertThat(stopWrites(100, false)).isTrue();
   }
 
+  @Test
+  void mergesTakeMoreCoresWellBeforeWritesAreStopped() {
+    assertThat(stopWrites(16, false)).isFalse();
+    assertThat(backpressure.mostRunningPerTier()).isEqualTo(2);
+    assertThat(stopWrites(32, false)).isFalse();
+    assertThat(backpressure.mostRunningPerTier()).isEqualTo(4);
+  }
+
   private boolean stopWrites(int parts, boolean bulk) {
     MergePolicy policy = new MergePolicy(WIDTH, 100, 1_000_000);
     backpressure.judge(

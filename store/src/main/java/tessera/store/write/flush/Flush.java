@@ -57,7 +57,7 @@ public final class Flush {
   /** The most bytes of listings for one of its segments, unless there would be too many. */
   private static final long SEGMENT_BYTES = 2 << 20;
 
-  private static final int USUAL_BUILDERS = 6;
+  private static final int USUAL_BUILDERS = 4;
   private static final int LINES_PER_LOOK_UP = 256;
   private static final int KEYS_PER_LOOK_UP = 512;
   public static final int MAX_JOBS = 8;
