@@ -29,7 +29,7 @@ Each figure is one run on a crowded EPYC guest. The columns below are separate r
 | p99 | 1,649 | 2,265 | 3,903 | 14,410 |
 
 So 16M now costs 1.3 times what 4M does. [The cache of matches](match-cache-at-size.md) is what holds it down: with all caches off, 16M takes 1,193.
-In step with 0.5.0, each on a store that it had written, 16M took 643 µs against 972, with a p99 of 3.7 ms against 6.6. That is **1.5 times, and half the aim**, before the later work on the executor.
+In step with 0.5.0, each on a store that it had written, 16M took 643 µs against 972, with a p99 of 3.7 ms against 6.6. That is 1.5 times. With one graded list for each segment it gained a further 1.08 in step, so **it is about 1.6 times, and the aim is missed.** Nothing ran on a replica under writes.
 
 What grows is one pass over the lists of common words. Three things need it: proving that there are few matches, finding the best grades or the headline's matches for the window, and a sort by price, which is 15% of the time at 94M.
 
@@ -84,7 +84,7 @@ Lists of headlines alone would serve only the window's search past the count. By
 ## Phrases
 
 **This is not mended.** At 4M, a page whose last two words are quoted takes 58 ms when it is new, and 5 when it was seen. `"table wood"` took 0.8 s, and `"the and"` 13 s. A candidate costs some 4 µs:
-three fifths to scan its text, a quarter to unpack it, and a tenth to fetch it. So a quicker scan gains two times at most, and only an index of neighbours would do.
+three fifths to scan its text, a quarter to unpack it, and a tenth to fetch it. So a quicker scan gains two times at most. Testing the second letter before anything else gained 1.18 times, in step. Only an index of neighbours would do more.
 [Lists of them](unreleased/phrase-and-field-lists.md) cost each put 70% more. A filter of each listing's neighbours would be cheaper, but a phrase matches across plurals, hyphens and joined words, so it could hold only the letters on either side of a seam. We put that at six times for 96 bytes a listing, and did not try it.
 
 ## Wrong guesses

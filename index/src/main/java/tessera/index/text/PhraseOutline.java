@@ -1,6 +1,7 @@
 package tessera.index.text;
 
 import com.ibm.icu.lang.UCharacter;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ final class PhraseOutline {
   /** A place that takes more is left to the tokens. */
   private static final int MAX_STEPS = 256;
 
+  private static final char NO_SECOND = 0;
   private static final String MAY_FOLLOW = " ,)";
 
   /** For each word, the letters and digits of its spellings. */
@@ -30,10 +32,16 @@ final class PhraseOutline {
   /** The words with spaces between, if they are all ASCII letters and were written so. */
   private final @Nullable String plain;
 
+  /** The second char of the first word, unless its spellings differ there. */
+  private final char second;
+
   private PhraseOutline(String[][] spellings, boolean[] joinsNext, @Nullable String plain) {
     this.spellings = spellings;
     this.joinsNext = joinsNext;
     this.plain = plain;
+    String start = spellings[0][0].length() < 2 ? "" : spellings[0][0].substring(0, 2);
+    boolean isShared = Arrays.stream(spellings[0]).allMatch(spelling -> spelling.startsWith(start));
+    second = isShared && !start.isEmpty() ? start.charAt(1) : NO_SECOND;
   }
 
   /** Null for a phrase with a sign, or with halves whose plural as one word changes the first. */
@@ -95,7 +103,7 @@ final class PhraseOutline {
     for (int pass = first == capital ? 1 : 0; pass < 2; pass++) {
       char sought = pass == 0 ? capital : first;
       for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + 1)) {
-        if (!isWithinWord(text, at) && ruleOut(0, text, at, MAX_STEPS) < 0) {
+        if (mayGoOn(text, at + 1) && !isWithinWord(text, at) && ruleOut(0, text, at, MAX_STEPS) < 0) {
           if (isPlainlyAt(text, at)) {
             return Presence.CERTAIN;
           }
@@ -104,6 +112,12 @@ final class PhraseOutline {
       }
     }
     return found;
+  }
+
+  /** A quick test of the place after a first letter, which nearly every such place fails. */
+  private boolean mayGoOn(String text, int at) {
+    char own = at < text.length() ? small(text.charAt(at)) : ' ';
+    return own == second || second == NO_SECOND || !Ascii.isLetter(own);
   }
 
   /** Returns the steps that are left, or -1 if the words from one on may be at a place. */
