@@ -103,7 +103,9 @@ final class PhraseOutline {
     for (int pass = first == capital ? 1 : 0; pass < 2; pass++) {
       char sought = pass == 0 ? capital : first;
       for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + 1)) {
-        if (mayGoOn(text, at + 1) && !isWithinWord(text, at) && ruleOut(0, text, at, MAX_STEPS) < 0) {
+        if (mayGoOn(text, at + 1)
+            && !isWithinWord(text, at)
+            && ruleOut(0, text, at, MAX_STEPS) < 0) {
           if (isPlainlyAt(text, at)) {
             return Presence.CERTAIN;
           }
