@@ -2,10 +2,12 @@ package tessera.kafka;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
@@ -26,6 +28,9 @@ final class SimulatedKafka {
 
   /** Where an open transaction begins in each partition that has one. */
   final Map<Integer, Long> unstable = new HashMap<>();
+
+  /** Those that have no leader. */
+  final Set<TopicPartition> offline = new HashSet<>();
 
   private String topicId;
 

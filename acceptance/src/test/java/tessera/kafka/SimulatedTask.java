@@ -2,6 +2,8 @@ package tessera.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -120,6 +122,16 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
   }
 
   @Override
+  public boolean expires(String topic) {
+    return false;
+  }
+
+  @Override
+  public Set<TopicPartition> offline(Collection<TopicPartition> partitions) {
+    return partitions.stream().filter(kafka.offline::contains).collect(toSet());
+  }
+
+  @Override
   public long startOffset(TopicPartition partition) {
     return 0;
   }
@@ -127,6 +139,7 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
   @Override
   public Map<TopicPartition, End> ends(
       Collection<TopicPartition> partitions, IsolationLevel isolation, long nowMillis) {
+    assertThat(offline(partitions)).as("those that would keep the task waiting").isEmpty();
     return partitions.stream()
         .collect(
             toMap(

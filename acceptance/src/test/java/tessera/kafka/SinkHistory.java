@@ -162,7 +162,11 @@ public final class SinkHistory {
       default -> {
         SimulatedTask task = anyOf(tasks);
         task.poll(() -> random.nextInt(20));
+        if (random.nextInt(4) == 0) {
+          kafka.offline.add(new TopicPartition(TOPIC, random.nextInt(kafka.logs.size())));
+        }
         task.put();
+        kafka.offline.clear();
         if (random.nextBoolean()) {
           task.commitAll();
         }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
@@ -32,6 +33,12 @@ interface Brokers {
 
   /** The least of these settings of a topic. Empty unless it is compacted. */
   OptionalLong leastIfCompacted(String topic, List<String> names);
+
+  /** Whether retention removes the topic's records. False if that may not be asked. */
+  boolean expires(String topic);
+
+  /** Those of these partitions that have no leader, and so answer nothing. */
+  Set<TopicPartition> offline(Collection<TopicPartition> partitions);
 
   long startOffset(TopicPartition partition);
 

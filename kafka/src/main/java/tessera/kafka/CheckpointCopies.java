@@ -7,27 +7,36 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compacted topic with each partition's checkpoint. The committed ones go when they expire, when
  * their topic is deleted, and when an operator or 0.4.0's sink changes the offsets.
  */
 final class CheckpointCopies implements AutoCloseable {
-  /** A task reads all of the topic, and its newest segment is never compacted. */
+  /**
+   * A task reads all of the topic, whose newest segment is never compacted. Confluent Cloud allows
+   * none smaller.
+   */
   private static final Map<String, String> SETTINGS =
       Map.of(
           TopicConfig.CLEANUP_POLICY_CONFIG,
           TopicConfig.CLEANUP_POLICY_COMPACT,
           TopicConfig.SEGMENT_BYTES_CONFIG,
-          Integer.toString(16 << 20));
+          Integer.toString(50 << 20));
 
+  private static final Pattern KEY = Pattern.compile("(\\S+) (\\d{1,9})");
   private static final String SUFFIX = "-tessera-checkpoints";
 
   private final Brokers brokers;
@@ -61,9 +70,22 @@ final class CheckpointCopies implements AutoCloseable {
           log,
           0,
           brokers.endOffset(log),
-          each -> lasts.put(partitionIn(each.key()), new String(each.value(), UTF_8)));
+          each ->
+              partitionIn(each.key())
+                  .ifPresent(
+                      its ->
+                          lasts.put(
+                              its, each.value() == null ? "" : new String(each.value(), UTF_8))));
     } catch (AuthorizationException refused) {
       throw needsRights(refused);
+    } catch (PolicyViolationException refused) {
+      throw new ConnectException(
+          "create the topic " + log.topic() + " with one partition and cleanup.policy=compact",
+          refused);
+    }
+    if (brokers.expires(log.topic())) {
+      throw new ConnectException(
+          "give the topic " + log.topic() + " cleanup.policy=compact, or its checkpoints expire");
     }
     Map<TopicPartition, Checkpoint> copies = new HashMap<>();
     lasts.forEach((each, text) -> Checkpoint.parse(text).ifPresent(it -> copies.put(each, it)));
@@ -98,8 +120,11 @@ final class CheckpointCopies implements AutoCloseable {
         "allow the sink's consumer Create, Read and Write on the topic " + log.topic(), refused);
   }
 
-  private static TopicPartition partitionIn(byte[] key) {
-    String[] words = new String(key, UTF_8).split(" ", 2);
-    return new TopicPartition(words[0], Integer.parseInt(words[1]));
+  /** Empty for a record that no sink has written. */
+  private static Optional<TopicPartition> partitionIn(byte @Nullable [] key) {
+    return Optional.ofNullable(key)
+        .map(bytes -> KEY.matcher(new String(bytes, UTF_8)))
+        .filter(Matcher::matches)
+        .map(words -> new TopicPartition(words.group(1), Integer.parseInt(words.group(2))));
   }
 }

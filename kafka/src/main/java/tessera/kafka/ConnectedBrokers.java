@@ -2,6 +2,7 @@ package tessera.kafka;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
@@ -143,10 +145,9 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
 
   @Override
   public OptionalLong leastIfCompacted(String topic, List<String> names) {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Config config;
     try {
-      config = requireNonNull(await(admin.describeConfigs(Set.of(resource)).all()).get(resource));
+      config = configOf(topic);
     } catch (AuthorizationException refused) {
       throw new ConnectException(
           "allow the sink's consumer DescribeConfigs on the topic " + topic, refused);
@@ -155,6 +156,34 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
     return policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)
         ? names.stream().mapToLong(name -> Long.parseLong(config.get(name).value())).min()
         : OptionalLong.empty();
+  }
+
+  @Override
+  public boolean expires(String topic) {
+    try {
+      Config config = configOf(topic);
+      return config
+              .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+              .value()
+              .contains(TopicConfig.CLEANUP_POLICY_DELETE)
+          && Stream.of(TopicConfig.RETENTION_MS_CONFIG, TopicConfig.RETENTION_BYTES_CONFIG)
+              .anyMatch(name -> !config.get(name).value().equals("-1"));
+    } catch (AuthorizationException unknown) {
+      return false;
+    }
+  }
+
+  @Override
+  public Set<TopicPartition> offline(Collection<TopicPartition> partitions) {
+    Set<String> topics = partitions.stream().map(TopicPartition::topic).collect(toSet());
+    return await(admin.describeTopics(topics).allTopicNames()).values().stream()
+        .flatMap(
+            topic ->
+                topic.partitions().stream()
+                    .filter(each -> each.leader() == null || each.leader().isEmpty())
+                    .map(each -> new TopicPartition(topic.name(), each.partition())))
+        .filter(partitions::contains)
+        .collect(toSet());
   }
 
   @Override
@@ -232,6 +261,11 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
   public void close() {
     admin.close(Duration.ZERO);
     reader.close();
+  }
+
+  private Config configOf(String topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return requireNonNull(await(admin.describeConfigs(Set.of(resource)).all()).get(resource));
   }
 
   private TopicDescription describe(String topic) {

@@ -16,6 +16,8 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.client.SourceOffset;
 import tessera.client.TesseraException;
 import tessera.kafka.Checkpoint.End;
@@ -24,6 +26,8 @@ import tessera.kafka.PartitionProgress.Step;
 
 /** Keeps the index in step with a task's Kafka partitions. */
 final class Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
   private record Ends(Map<TopicPartition, End> readable, Map<TopicPartition, End> sent) {}
 
   private final SinkTaskContext context;
@@ -41,8 +45,15 @@ final class Feed {
   /** Their records are dropped until the consumer has been sent to their checkpoints. */
   private final Set<TopicPartition> misplaced = new HashSet<>();
 
-  /** Nothing is written to a cluster before it has shown that it is the one that was fed. */
-  private boolean clusterIsProven;
+  /**
+   * Those that had a leader when this poll's work began. The others wait, as another task's would.
+   */
+  private final Map<TopicPartition, PartitionProgress> online = new HashMap<>();
+
+  /** Nothing is written to a cluster before it has shown that it is the one that these have fed. */
+  private final Set<TopicPartition> proven = new HashSet<>();
+
+  private Set<TopicPartition> wereOffline = Set.of();
 
   /** Nothing is written before each checkpoint has a copy. */
   private boolean allAreCopied;
@@ -96,18 +107,18 @@ final class Feed {
    */
   void put(Collection<SinkRecord> records) {
     try {
-      loadCheckpoints();
+      findOnline();
       long nowMillis = System.currentTimeMillis();
       // In this order, the records and the ends are known to be of the layout.
       var ends =
           new Ends(
-              brokers.ends(partitions.keySet(), IsolationLevel.READ_COMMITTED, nowMillis),
-              brokers.ends(partitions.keySet(), IsolationLevel.READ_UNCOMMITTED, nowMillis));
+              brokers.ends(online.keySet(), IsolationLevel.READ_COMMITTED, nowMillis),
+              brokers.ends(online.keySet(), IsolationLevel.READ_UNCOMMITTED, nowMillis));
       followLayouts();
-      if (!clusterIsProven) {
+      if (!proven.containsAll(online.keySet())) {
         rewindAll(honoured());
         followCluster(nowMillis);
-        clusterIsProven = true;
+        proven.addAll(online.keySet());
       }
       if (!allAreCopied) {
         saveCopies();
@@ -119,7 +130,7 @@ final class Feed {
     } catch (TesseraException failure) {
       // A client keeps to its cluster, which may have given way to a restored one.
       index.close();
-      clusterIsProven = false;
+      proven.clear();
       throw failure;
     }
     misplaced.forEach(
@@ -143,24 +154,49 @@ final class Feed {
     return commits;
   }
 
-  private void loadCheckpoints() {
+  private void findOnline() {
+    Set<TopicPartition> assigned = new HashSet<>(partitions.keySet());
+    assigned.addAll(opened.keySet());
+    Set<TopicPartition> offline = brokers.offline(assigned);
+    Map<TopicPartition, Long> ready = new HashMap<>(opened);
+    ready.keySet().removeAll(offline);
+    loadCheckpoints(ready);
+    online.clear();
+    online.putAll(partitions);
+    online.keySet().removeAll(offline);
+    for (TopicPartition each : offline) {
+      if (partitions.containsKey(each)) {
+        // The consumer may have fetched records before the leader went.
+        misplaced.add(each);
+      }
+    }
+    if (!offline.equals(wereOffline) && !offline.isEmpty()) {
+      LOG.warn("Going on without {} until Kafka has their leaders", offline);
+    }
+    wereOffline = offline;
+  }
+
+  private void loadCheckpoints(Map<TopicPartition, Long> ready) {
+    // A lack of the right to ask this should show now, and not at the first gap.
+    ready.keySet().stream()
+        .map(TopicPartition::topic)
+        .distinct()
+        .forEach(topic -> brokers.leastIfCompacted(topic, List.of()));
     Map<TopicPartition, Checkpoint> copied =
-        opened.isEmpty() ? Map.of() : copies.load(opened.keySet().iterator().next().topic());
-    Map.copyOf(opened)
-        .forEach(
-            (each, offset) -> {
-              partitions.put(
-                  each, new PartitionProgress(each, offset, copied, brokers, index, config));
-              opened.remove(each);
-              misplaced.add(each);
-              clusterIsProven = false;
-              allAreCopied = false;
-            });
+        ready.isEmpty() ? Map.of() : copies.load(ready.keySet().iterator().next().topic());
+    ready.forEach(
+        (each, offset) -> {
+          partitions.put(each, new PartitionProgress(each, offset, copied, brokers, index, config));
+          opened.remove(each);
+          misplaced.add(each);
+          proven.clear();
+          allAreCopied = false;
+        });
   }
 
   private void followLayouts() {
     Map<String, Layout> layouts = new HashMap<>();
-    partitions.forEach(
+    online.forEach(
         (partition, progress) -> {
           if (progress.follow(layouts.computeIfAbsent(partition.topic(), brokers::layout))) {
             misplaced.add(partition);
@@ -172,11 +208,11 @@ final class Feed {
   private void followCluster(long nowMillis) {
     Map<Long, SourceOffset> written =
         index.raiseOffsets(
-            partitions.values().stream()
+            online.values().stream()
                 .map(each -> new SourceOffset(each.log(), 0, End.ANY_EPOCH))
                 .toList());
     brokers
-        .ends(partitions.keySet(), IsolationLevel.READ_UNCOMMITTED, nowMillis)
+        .ends(online.keySet(), IsolationLevel.READ_UNCOMMITTED, nowMillis)
         .forEach(
             (each, end) ->
                 progress(each)
@@ -185,7 +221,7 @@ final class Feed {
 
   /** What a former leader gave is read again, since the new one may lack it. */
   private void followLeaders(Ends ends) {
-    partitions.forEach(
+    online.forEach(
         (partition, progress) -> {
           if (progress.followLeader(requireNonNull(ends.sent.get(partition)))) {
             misplaced.add(partition);
@@ -210,7 +246,7 @@ final class Feed {
                     each ->
                         new TopicPartition(each.originalTopic(), each.originalKafkaPartition())));
     Map<TopicPartition, Step> steps = new HashMap<>();
-    partitions.forEach(
+    online.forEach(
         (each, progress) -> {
           if (!misplaced.contains(each)) {
             steps.put(each, progress.plan(polled.getOrDefault(each, List.of()), nowMillis));
