@@ -52,7 +52,7 @@ public final class InStep {
     for (int from = 0; from < end; from += TURN) {
       if (from == warm) {
         Arrays.fill(allocated, 0);
-        profiler("start,event=" + System.getProperty("event", "ctimer") + ",interval=250us");
+        profiler("start,event=" + System.getProperty("event", "ctimer") + "" + (System.getProperty("event", "").equals("alloc") ? "" : ",interval=250us") + "");
       }
       for (int turn = 0; turn < builds.size(); turn++) {
         int build = (turn + from / TURN) % builds.size();
@@ -88,7 +88,7 @@ public final class InStep {
         }
       }
     }
-    profiler("stop,collapsed,ann,file=" + System.getProperty("profile"));
+    profiler("stop,collapsed,file=" + System.getProperty("profile"));
     Map<String, List<Integer>> classes = new TreeMap<>();
     for (int n = warm; n < end; n++) {
       for (String kind : List.of(kinds[n], "~mix", gaveUp[n] ? "~gave up words" : lines.get(n).contains("\"q\":") ? "~all words" : "~no words")) {

@@ -118,12 +118,17 @@ public final class Window {
     if (ranks.length < size) {
       int known = ranks.length;
       ranks = Arrays.copyOf(ranks, size);
-      int sum = 0;
-      for (int row = known; row < size; row++) {
-        sum += segment(row).loadRank(docs[row]);
+      if (known == 0) {
+        long[] values = new long[Math.min(size, DocBatch.CAPACITY)];
+        bySegment(
+            (live, rows, own, count) -> {
+              live.segment().ranks(own, count, values);
+              for (int i = 0; i < count; i++) {
+                ranks[rows[i]] = values[i];
+              }
+            });
       }
-      PrefetchBatch.keep(sum);
-      for (int row = known; row < size; row++) {
+      for (int row = known; known > 0 && row < size; row++) {
         ranks[row] = segment(row).rank(docs[row]);
       }
     }

@@ -25,9 +25,12 @@ final class GradedDocs {
 
   private int stepCount = 1;
 
+ private final int bestOfAll;
+
   /** Takes a grade that no match reaches. */
   GradedDocs(int segmentSize, int bound) {
     steps = new int[] {segmentSize, bound, 0, 0, 0, 0};
+ bestOfAll = bound + 1;
   }
 
   int count() {
@@ -118,6 +121,12 @@ final class GradedDocs {
     int[] into = batch.docs;
     int[] scores = batch.aside().scores;
     int kept = 0;
+    if (worst >= steps[1] && best <= bestOfAll) {
+      kept = Math.min(want, end - at);
+      System.arraycopy(docs, at, into, 0, kept);
+      System.arraycopy(grades, at, scores, 0, kept);
+      at += kept;
+    }
     while (at < end && 2 * kept < want) {
       for (int stop = Math.min(end, at + want - kept); at < stop; at++) {
         int grade = grades[at];

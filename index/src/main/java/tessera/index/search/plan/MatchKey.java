@@ -14,6 +14,7 @@ public final class MatchKey {
     SETTLED_FORMS,
     MATCHES,
     INEXACT_FORMS,
+ SHARES,
     INTERSECTION,
     NUMBER
   }

@@ -1,5 +1,8 @@
 package tessera.index.search.relevance;
 
+import tessera.index.search.request.Query;
+import tessera.index.search.plan.DocBatch;
+import java.util.function.ObjIntConsumer;
 import java.util.BitSet;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -15,18 +18,16 @@ import tessera.index.segment.StoredHeadline;
 import tessera.index.text.HeadlineTokens;
 
 /**
- * Puts one window's headlines to a matcher. It reads a stored listing only if its segment is older
+ * Puts those of one window's headlines to a matcher that no earlier search has. It reads a stored listing only if its segment is older
  * than the column of {@link Headlines}, and has not derived it.
- *
- * @param fields the ordinals of those that count, unless all do
  */
-record HeadlineScorer(
-    IndexView view, @Nullable BitSet fields, HeadlineMatcher matcher, SearchContext context)
+record HeadlineScorer(IndexView view, Query query, DocBatch batch, SearchContext context)
     implements ScorePart {
   /** Few enough that their lines stay in the processor's first cache. */
   private static final int GROUP = 64;
 
-  static @Nullable BitSet ordinalsOf(SearchedFields searched) {
+  /** Those of the fields that count, unless all do. */
+ private static @Nullable BitSet ordinalsOf(SearchedFields searched) {
     if (searched.lists != SearchedFields.Lists.OWN) {
       return null;
     }
@@ -37,20 +38,46 @@ record HeadlineScorer(
 
   @Override
   public void score(Window window, Scores scores) {
-    IntsRefBuilder inColumn = new IntsRefBuilder();
+    if (query.text().isEmpty()) {
+      return;
+    }
+    KeptShares kept = new KeptShares(view, query, window, scores);
+    IntsRefBuilder rows = kept.recall();
+    if (rows.length() == 0) {
+      return;
+    }
+    HeadlineMatcher matcher =
+        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), query.searched().analysis);
+    if (!matcher.hasWords()) {
+      return;
+    }
+    BitSet fields = ordinalsOf(query.searched());
+    ObjIntConsumer<BytesRefBuilder> taker =
+        (tokens, row) -> {
+          if (fields != null) {
+            HeadlineTokens.keepFields(tokens, fields);
+          }
+          matcher.score(tokens, scores, row);
+        };
     IntsRefBuilder onlyStored = new IntsRefBuilder();
-    inColumn.grow(window.size());
-    for (int i = 0; i < window.size(); i++) {
-      int row = i;
-      (window.segment(row).headlines().has(window.doc(row)) ? inColumn : onlyStored).append(i);
+    int inColumn = 0;
+    for (int i = 0; i < rows.length(); i++) {
+      int row = rows.intAt(i);
+      if (window.segment(row).headlines().has(window.doc(row))) {
+        rows.setIntAt(inColumn++, row);
+      } else {
+        onlyStored.append(row);
+      }
     }
-    scoreFromColumns(inColumn, window, scores);
+    rows.setLength(inColumn);
+    readColumns(rows, window, taker);
     if (onlyStored.length() > 0) {
-      scoreStored(onlyStored, window, scores);
+      readStored(onlyStored, window, taker);
     }
+    kept.keep(batch);
   }
 
-  private void scoreFromColumns(IntsRefBuilder places, Window window, Scores scores) {
+  private void readColumns(IntsRefBuilder places, Window window, ObjIntConsumer<BytesRefBuilder> taker) {
     PrefetchBatch prefetch = new PrefetchBatch();
     BytesRefBuilder tokens = new BytesRefBuilder();
     for (int from = 0; from < places.length(); from += GROUP) {
@@ -69,19 +96,14 @@ record HeadlineScorer(
       for (int i = from; i < to; i++) {
         int row = places.intAt(i);
         window.segment(row).headlines().get(window.doc(row), tokens);
-        matcher.score(chosenOf(tokens), scores, places.intAt(i));
+        taker.accept(tokens, row);
       }
     }
   }
 
-  private BytesRefBuilder chosenOf(BytesRefBuilder tokens) {
-    if (fields != null) {
-      HeadlineTokens.keepFields(tokens, fields);
-    }
-    return tokens;
-  }
 
-  private void scoreStored(IntsRefBuilder places, Window window, Scores scores) {
+
+  private void readStored(IntsRefBuilder places, Window window, ObjIntConsumer<BytesRefBuilder> taker) {
     StoredHeadline headline = new StoredHeadline(view.schema());
     ListingReader listings = new ListingReader();
     for (int i = 0; i < places.length(); i++) {
@@ -90,7 +112,7 @@ record HeadlineScorer(
     }
     for (int i = 0; listings.next(); i++) {
       context.check();
-      matcher.score(chosenOf(headline.of(listings.written())), scores, places.intAt(i));
+      taker.accept(headline.of(listings.written()), places.intAt(i));
     }
   }
 }

@@ -33,12 +33,7 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     if (sought.count() > 0) {
       parts.add(new Nearness(sought, query.parsed().hasMeasure()));
     }
-    HeadlineMatcher matcher =
-        new HeadlineMatcher(query.text(), query.matchOptions().prefix(), query.searched().analysis);
-    if (matcher.hasWords()) {
-      parts.add(
-          new HeadlineScorer(view, HeadlineScorer.ordinalsOf(query.searched()), matcher, context));
-    }
+    parts.add(new HeadlineScorer(view, query, batch, context));
     relevance.boosts.forEach(boost -> parts.add(new FilterBoost(boost, view, batch, context)));
     relevance.ramps.forEach(ramp -> parts.add(new RampBoost(ramp)));
     relevance.maps.forEach(map -> parts.add(new ValueBoost(map)));
