@@ -31,6 +31,7 @@ final class FacetRows {
       ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
   private static final int CELL_BYTES = 3;
+ private static final int CELL_MASK = (1 << (Byte.SIZE * CELL_BYTES)) - 1;
 
   /** A cell holds an id plus one, or 0 for no value. */
   private static final int ID_MASK = (1 << (ValueTable.ID_BITS + 1)) - 1;
@@ -110,12 +111,19 @@ final class FacetRows {
     int idCount = intoIds.length();
     int setCount = intoSets.length();
     intoIds.grow(idCount + to - from);
-    intoSets.grow(setCount + to - from);
     int[] ids = intoIds.ints();
+    int end = idCount + to - from;
+    int any = readCells(docs, from, to, cell, ids, idCount);
+    if (any >>> (ValueTable.ID_BITS + 1) == 0) {
+      // Each has just one value, as in most fields.
+      intoIds.setLength(end);
+      return true;
+    }
+    intoSets.grow(setCount + to - from);
     int[] sets = intoSets.ints();
-    int any = 0;
-    for (int i = from; i < to; i++) {
-      int word = wordAt(docs[i], cell);
+    any = 0;
+    for (int i = idCount; i < end; i++) {
+      int word = ids[i] + 1;
       int isSet = (word >>> (ValueTable.ID_BITS + 1)) & 1;
       any |= word;
       ids[idCount] = (word & ID_MASK) - 1;
@@ -131,6 +139,20 @@ final class FacetRows {
   /** Whether {@link #read} leaves out this doc's values. */
   boolean leavesOut(int doc, int cell) {
     return (wordAt(doc, cell) & LEFT_OUT) != 0;
+  }
+
+  /** Writes each cell less one, and returns the bits that any of them has, before or after that. */
+  private int readCells(int[] docs, int from, int to, int cell, int[] into, int first) {
+    MemorySegment rows = memory;
+    long stride = rowBytes;
+    long offset = (long) cell * CELL_BYTES;
+    int any = 0;
+    for (int i = from; i < to; i++) {
+      int word = rows.get(WORD, docs[i] * stride + offset) & CELL_MASK;
+      into[first - from + i] = word - 1;
+      any |= word | (word - 1);
+    }
+    return any;
   }
 
   private int wordAt(int doc, int cell) {

@@ -97,14 +97,7 @@ final class GradedDocs {
     if (worst >= steps[1]) {
       return;
     }
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int grade = grades[i];
-      docs[kept] = docs[i];
-      grades[kept] = grade;
-      kept += ~(worst - grade) >>> SIGN_SHIFT;
-    }
-    count = kept;
+    count = DocBatch.keepScoring(docs, grades, count, Grade.WHOLE, worst);
     for (int step = 0; step < stepCount; step++) {
       steps[2 * step + 1] = Math.min(worst, steps[2 * step + 1]);
     }
@@ -128,12 +121,9 @@ final class GradedDocs {
       at += kept;
     }
     while (at < end && 2 * kept < want) {
-      for (int stop = Math.min(end, at + want - kept); at < stop; at++) {
-        int grade = grades[at];
-        into[kept] = docs[at];
-        scores[kept] = grade;
-        kept += ~((grade - best) | (worst - grade)) >>> SIGN_SHIFT;
-      }
+      int stop = Math.min(end, at + want - kept);
+      kept = DocBatch.copyScoring(docs, grades, at, stop, best, worst, into, scores, kept);
+      at = stop;
     }
     batch.count = kept;
     return at == end ? to : docs[at];

@@ -58,7 +58,7 @@ record Grader(SegmentTerms terms, UnionScratch scratch) {
       }
       // Dropping a few costs more than testing them, since the marks would need a new table.
       if (left < kept - kept / SHARE_WORTH_DROPPING) {
-        kept = keepWithin(docs, grades, kept, bound);
+        kept = DocBatch.keepScoring(docs, grades, kept, 0, bound);
         marks.start(docs, kept);
       } else {
         marks.clear();
@@ -159,26 +159,13 @@ record Grader(SegmentTerms terms, UnionScratch scratch) {
     return count - beyond;
   }
 
-  private static int keepWithin(int[] docs, int[] grades, int count, int bound) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int grade = grades[i];
-      docs[kept] = docs[i];
-      grades[kept] = grade;
-      kept += ~(bound - grade) >>> SIGN_SHIFT;
-    }
-    return kept;
-  }
+
 
   private static int finish(int[] docs, int[] grades, int count, int worst) {
-    int kept = 0;
     for (int i = 0; i < count; i++) {
       int isExact = (grades[i] - 2 * TYPO) >> SIGN_SHIFT;
-      int grade = (isExact & grades[i] & Grade.EXACT) | (~isExact & (grades[i] >>> 1));
-      docs[kept] = docs[i];
-      grades[kept] = grade;
-      kept += ~(worst - grade) >>> SIGN_SHIFT;
+      grades[i] = (isExact & grades[i] & Grade.EXACT) | (~isExact & (grades[i] >>> 1));
     }
-    return kept;
+    return DocBatch.keepScoring(docs, grades, count, 0, worst);
   }
 }

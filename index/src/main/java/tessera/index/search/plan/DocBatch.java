@@ -1,5 +1,7 @@
 package tessera.index.search.plan;
 
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.IntVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,6 +20,11 @@ public final class DocBatch {
   public static final int FIRST_WANT = 32;
 
   private static final VectorSpecies<Long> WORDS = LongVector.SPECIES_PREFERRED;
+
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+
+  /** Processors with narrower vectors have no quick way to pack their lanes. */
+  private static final boolean COMPRESSES = INTS.vectorBitSize() >= 256;
 
   public final int[] docs = new int[CAPACITY];
   public int count;
@@ -177,14 +184,31 @@ public final class DocBatch {
 
   /** The same for any docs and scores. Returns how many they are. */
   public static int keepScoring(int[] docs, int[] scores, int count, int least, int most) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
+    return copyScoring(docs, scores, 0, count, least, most, docs, scores, 0);
+  }
+
+  /**
+   * The same for a range of them, into arrays that have room for all from an index on. Returns the
+   * index after the last. They may be the same arrays, if that index is not past the range's start.
+   */
+  public static int copyScoring(
+      int[] docs, int[] scores, int from, int to, int least, int most, int[] intoDocs, int[] intoScores, int start) {
+    int kept = start;
+    int i = from;
+    for (; COMPRESSES && i + INTS.length() <= to; i += INTS.length()) {
+      IntVector own = IntVector.fromArray(INTS, scores, i);
+      VectorMask<Integer> passes = own.max(least).min(most).eq(own);
+      IntVector.fromArray(INTS, docs, i).compress(passes).intoArray(intoDocs, kept);
+      own.compress(passes).intoArray(intoScores, kept);
+      kept += passes.trueCount();
+    }
+    for (; i < to; i++) {
       int score = scores[i];
-      docs[kept] = docs[i];
-      scores[kept] = score;
+      intoDocs[kept] = docs[i];
+      intoScores[kept] = score;
       kept += ~((score - least) | (most - score)) >>> (Integer.SIZE - 1);
     }
-    return kept;
+    return least > most ? start : kept;
   }
 
   /** Keeps, with their scores in the aside, the docs that pass a filter. */

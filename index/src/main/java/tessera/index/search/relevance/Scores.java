@@ -146,18 +146,19 @@ public final class Scores {
   private void addRanks() {
     long[] sorted = ranks.clone();
     Arrays.sort(sorted);
-    int[] shares = shares(Signal.RANK);
-    for (int row = 0; row < ranks.length; row++) {
-      // A bisection of fixed length, since a processor could not predict its branches.
-      int lesser = 0;
-      for (int length = sorted.length; length > 1; length -= length >>> 1) {
-        long rank = sorted[lesser + (length >>> 1) - 1];
+    int[] lesser = shares(Signal.RANK);
+    Arrays.fill(lesser, 0);
+    // A step of every row's bisection at a time, so that none waits for its own last.
+    for (int length = sorted.length; length > 1; length -= length >>> 1) {
+      int half = length >>> 1;
+      for (int row = 0; row < ranks.length; row++) {
+        long rank = sorted[lesser[row] + half - 1];
         long lead = rank - ranks[row];
-        lesser +=
-            (length >>> 1)
-                & (int) ((lead ^ ((rank ^ ranks[row]) & (lead ^ rank))) >> (Long.SIZE - 1));
+        lesser[row] += half & (int) ((lead ^ ((rank ^ ranks[row]) & (lead ^ rank))) >> (Long.SIZE - 1));
       }
-      shares[row] = share(lesser, ranks.length - 1);
+    }
+    for (int row = 0; row < ranks.length; row++) {
+      lesser[row] = share(lesser[row], ranks.length - 1);
     }
   }
 }
