@@ -52,7 +52,7 @@ public final class InStep {
     for (int from = 0; from < end; from += TURN) {
       if (from == warm) {
         Arrays.fill(allocated, 0);
-        profiler("start,event=" + System.getProperty("event", "ctimer") + "" + (System.getProperty("event", "").equals("alloc") ? "" : ",interval=250us") + "");
+        profiler("start,event=ctimer,interval=1ms");
       }
       for (int turn = 0; turn < builds.size(); turn++) {
         int build = (turn + from / TURN) % builds.size();

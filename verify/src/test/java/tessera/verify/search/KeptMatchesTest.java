@@ -32,7 +32,10 @@ class KeptMatchesTest extends ShopFixture {
           "'preset':'shopper','facets':['seller']",
           "'preset':'shopper','prefix':true,'count_up_to':0,'sort':'best_match','limit':8",
           "'typos':true,'match':'most','sort':'price:asc','filter':{'seller':'s1'}",
-          "'typos':true,'match':'most','count_up_to':'all','limit':60");
+          "'typos':true,'match':'most','count_up_to':'all','limit':60",
+          "'preset':'shopper','scores':true,'filter':{'price':{'lt':40}}",
+          "'preset':'shopper','scores':true,'prefix':true,'sort':'relevance','distinct':'price'",
+          "'preset':'shopper','scores':true,'filter':{'seller':'s2'}");
 
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
 
@@ -52,7 +55,7 @@ class KeptMatchesTest extends ShopFixture {
         List.of("['sofa','couch','night stand']", "['lamp','floor light','settee']")) {
       catalogue.setSynonyms(Json.parse("[{'words':%s}]".formatted(rule).replace('\'', '"')));
       Snapshot snapshot = catalogue.snapshot();
-      for (int i = 0; i < 6 * texts.size(); i++) {
+      for (int i = 0; i < 8 * texts.size(); i++) {
         String ask = ASKS.get(random.nextInt(ASKS.size()));
         String text = texts.get(i % texts.size());
         comparison.search(json("'q':'%s','fields':[],%s".formatted(text, ask)), 2, () -> snapshot);

@@ -90,8 +90,20 @@ final class GradedClause implements WordClause {
 
   @Override
   public int keep(int[] docs, int count) {
+    if (count > 0 && worst <= Grade.WITH_ALL && matcher.survey.leastGrade <= Grade.EXACT && isAnyUnknown(docs, count)) {
+      // Grades would take a line of headline bits for each doc and word.
+      return matcher.terms.keepWithAll(docs, count, !matcher.areExact(worst));
+    }
     return scratch.keepInOrder(
         docs, count, (sorted, length) -> matcher.keep(sorted, scratch.grades, length, worst));
+  }
+
+  private boolean isAnyUnknown(int[] docs, int count) {
+    int last = 0;
+    for (int i = 0; i < count; i++) {
+      last = Math.max(last, docs[i]);
+    }
+    return last >= matcher.known.frontier(worst);
   }
 
   private List<UnionPostings> unionsOfQuorum() {

@@ -40,6 +40,7 @@ final class LevelSurvey {
 
   final List<WordForms> wholeWords;
   final boolean isKeystroke;
+ private final boolean mayGiveUp;
   private final SoughtTerms terms;
   private final List<QueryTerm> words;
 
@@ -71,6 +72,7 @@ final class LevelSurvey {
     this.wholeWords = wholeWords;
     leastGrade = isLiteral ? Grade.NEAR : wholeWords.isEmpty() ? Grade.IN_HEADLINE : Grade.WHOLE;
     isKeystroke = options.prefix();
+ mayGiveUp = options.most();
     this.terms = terms;
     this.words = words;
     int wordCount = words.size();
@@ -124,6 +126,14 @@ final class LevelSurvey {
       nearNumber = own == null || key == null ? UNNUMBERED : own.numberOf(key);
     }
     return nearNumber;
+  }
+
+  /** If so, one pass may as well find those with every word too. It takes decided typos. */
+  boolean expectsGivingUp() {
+    return mayGiveUp
+        && found[0] < MatchTiers.ENOUGH / 2
+        && 2 * read[0] > docCount
+        && words.stream().noneMatch(QueryTerm::mayHaveTypos);
   }
 
   /** Hears how many of some more docs are of a level. */

@@ -120,9 +120,10 @@ final class SegmentMatcher {
       noteNews();
       return;
     }
-    if (worst >= MISSING_WORD && !hasSurveyed) {
+    boolean mayLackWords = worst >= MISSING_WORD || (worst == WITH_ALL && survey.expectsGivingUp());
+    if (mayLackWords && !hasSurveyed) {
       hasSurveyed = true;
-      readLikelyLevels(Grade.wordsMissing(worst));
+      readLikelyLevels(Math.max(1, Grade.wordsMissing(worst)));
     }
     // Most such have no match, and then need no plan.
     frontier = known.frontier(worst);

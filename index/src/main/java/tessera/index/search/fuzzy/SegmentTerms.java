@@ -161,6 +161,16 @@ final class SegmentTerms {
     return !holders.isEmpty() && holders.keep(batch.docs, 1) == 1;
   }
 
+  /** Keeps those of any docs that have every word. */
+  int keepWithAll(int[] docs, int count, boolean loosely) {
+    int[] places = loosely ? presentPlaces() : exactPlaces();
+    int kept = places.length < words.size() ? 0 : count;
+    for (int i = 0; i < places.length && kept > 0; i++) {
+      kept = (loosely ? loose(places[i]) : exact(places[i])).keep(docs, kept);
+    }
+    return kept;
+  }
+
   /** Keeps those of some ascending docs whose headline has every word, perhaps with typos. */
   int keepLooselyInHeadline(int[] docs, int count) {
     int kept = count;
