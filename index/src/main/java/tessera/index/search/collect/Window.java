@@ -3,7 +3,6 @@ package tessera.index.search.collect;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tessera.index.io.PrefetchBatch;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;

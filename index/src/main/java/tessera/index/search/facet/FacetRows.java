@@ -31,7 +31,7 @@ final class FacetRows {
       ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
   private static final int CELL_BYTES = 3;
- private static final int CELL_MASK = (1 << (Byte.SIZE * CELL_BYTES)) - 1;
+  private static final int CELL_MASK = (1 << (Byte.SIZE * CELL_BYTES)) - 1;
 
   /** A cell holds an id plus one, or 0 for no value. */
   private static final int ID_MASK = (1 << (ValueTable.ID_BITS + 1)) - 1;

@@ -90,7 +90,10 @@ final class GradedClause implements WordClause {
 
   @Override
   public int keep(int[] docs, int count) {
-    if (count > 0 && worst <= Grade.WITH_ALL && matcher.survey.leastGrade <= Grade.EXACT && isAnyUnknown(docs, count)) {
+    if (count > 0
+        && worst <= Grade.WITH_ALL
+        && matcher.survey.leastGrade <= Grade.EXACT
+        && isAnyUnknown(docs, count)) {
       // Grades would take a line of headline bits for each doc and word.
       return matcher.terms.keepWithAll(docs, count, !matcher.areExact(worst));
     }

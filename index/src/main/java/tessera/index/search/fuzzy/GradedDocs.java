@@ -25,12 +25,12 @@ final class GradedDocs {
 
   private int stepCount = 1;
 
- private final int bestOfAll;
+  private final int bestOfAll;
 
   /** Takes a grade that no match reaches. */
   GradedDocs(int segmentSize, int bound) {
     steps = new int[] {segmentSize, bound, 0, 0, 0, 0};
- bestOfAll = bound + 1;
+    bestOfAll = bound + 1;
   }
 
   int count() {

@@ -159,8 +159,6 @@ record Grader(SegmentTerms terms, UnionScratch scratch) {
     return count - beyond;
   }
 
-
-
   private static int finish(int[] docs, int[] grades, int count, int worst) {
     for (int i = 0; i < count; i++) {
       int isExact = (grades[i] - 2 * TYPO) >> SIGN_SHIFT;

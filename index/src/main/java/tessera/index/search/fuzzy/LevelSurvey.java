@@ -40,7 +40,7 @@ final class LevelSurvey {
 
   final List<WordForms> wholeWords;
   final boolean isKeystroke;
- private final boolean mayGiveUp;
+  private final boolean mayGiveUp;
   private final SoughtTerms terms;
   private final List<QueryTerm> words;
 
@@ -72,7 +72,7 @@ final class LevelSurvey {
     this.wholeWords = wholeWords;
     leastGrade = isLiteral ? Grade.NEAR : wholeWords.isEmpty() ? Grade.IN_HEADLINE : Grade.WHOLE;
     isKeystroke = options.prefix();
- mayGiveUp = options.most();
+    mayGiveUp = options.most();
     this.terms = terms;
     this.words = words;
     int wordCount = words.size();

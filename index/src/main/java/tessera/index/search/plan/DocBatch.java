@@ -1,11 +1,11 @@
 package tessera.index.search.plan;
 
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.IntVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -192,7 +192,15 @@ public final class DocBatch {
    * index after the last. They may be the same arrays, if that index is not past the range's start.
    */
   public static int copyScoring(
-      int[] docs, int[] scores, int from, int to, int least, int most, int[] intoDocs, int[] intoScores, int start) {
+      int[] docs,
+      int[] scores,
+      int from,
+      int to,
+      int least,
+      int most,
+      int[] intoDocs,
+      int[] intoScores,
+      int start) {
     int kept = start;
     int i = from;
     for (; COMPRESSES && i + INTS.length() <= to; i += INTS.length()) {

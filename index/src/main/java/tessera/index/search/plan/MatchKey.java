@@ -14,7 +14,7 @@ public final class MatchKey {
     SETTLED_FORMS,
     MATCHES,
     INEXACT_FORMS,
- SHARES,
+    SHARES,
     INTERSECTION,
     NUMBER
   }

@@ -1,9 +1,7 @@
 package tessera.index.search.relevance;
 
-import tessera.index.search.request.Query;
-import tessera.index.search.plan.DocBatch;
-import java.util.function.ObjIntConsumer;
 import java.util.BitSet;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +9,8 @@ import tessera.index.SearchContext;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.SearchedFields;
 import tessera.index.search.collect.Window;
+import tessera.index.search.plan.DocBatch;
+import tessera.index.search.request.Query;
 import tessera.index.segment.Headlines;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
@@ -18,8 +18,9 @@ import tessera.index.segment.StoredHeadline;
 import tessera.index.text.HeadlineTokens;
 
 /**
- * Puts those of one window's headlines to a matcher that no earlier search has. It reads a stored listing only if its segment is older
- * than the column of {@link Headlines}, and has not derived it.
+ * Puts those of one window's headlines to a matcher that no earlier search has. It reads a stored
+ * listing only if its segment is older than the column of {@link Headlines}, and has not derived
+ * it.
  */
 record HeadlineScorer(IndexView view, Query query, DocBatch batch, SearchContext context)
     implements ScorePart {
@@ -27,7 +28,7 @@ record HeadlineScorer(IndexView view, Query query, DocBatch batch, SearchContext
   private static final int GROUP = 64;
 
   /** Those of the fields that count, unless all do. */
- private static @Nullable BitSet ordinalsOf(SearchedFields searched) {
+  private static @Nullable BitSet ordinalsOf(SearchedFields searched) {
     if (searched.lists != SearchedFields.Lists.OWN) {
       return null;
     }
@@ -77,7 +78,8 @@ record HeadlineScorer(IndexView view, Query query, DocBatch batch, SearchContext
     kept.keep(batch);
   }
 
-  private void readColumns(IntsRefBuilder places, Window window, ObjIntConsumer<BytesRefBuilder> taker) {
+  private void readColumns(
+      IntsRefBuilder places, Window window, ObjIntConsumer<BytesRefBuilder> taker) {
     PrefetchBatch prefetch = new PrefetchBatch();
     BytesRefBuilder tokens = new BytesRefBuilder();
     for (int from = 0; from < places.length(); from += GROUP) {
@@ -101,9 +103,8 @@ record HeadlineScorer(IndexView view, Query query, DocBatch batch, SearchContext
     }
   }
 
-
-
-  private void readStored(IntsRefBuilder places, Window window, ObjIntConsumer<BytesRefBuilder> taker) {
+  private void readStored(
+      IntsRefBuilder places, Window window, ObjIntConsumer<BytesRefBuilder> taker) {
     StoredHeadline headline = new StoredHeadline(view.schema());
     ListingReader listings = new ListingReader();
     for (int i = 0; i < places.length(); i++) {

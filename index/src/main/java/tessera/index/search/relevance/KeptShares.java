@@ -90,7 +90,8 @@ final class KeptShares {
             append(live, rows, docs, count, keepsOld ? find(live.segment()) : -1, next);
           }
         });
-    batch.keepLater(() -> own.put(view.segments().getFirst().segment(), next.ints(), next.length()));
+    batch.keepLater(
+        () -> own.put(view.segments().getFirst().segment(), next.ints(), next.length()));
   }
 
   /** The analysis follows from the fields and the schema, which a segment's serial stands for. */
@@ -122,7 +123,9 @@ final class KeptShares {
     }
   }
 
-  /** Merges some rows of the window with the entry's, whose header is at an index unless that is -1. */
+  /**
+   * Merges some rows of the window with the entry's, whose header is at an index unless that is -1.
+   */
   private void append(
       LiveSegment live, int[] rows, int[] docs, int count, int header, IntsRefBuilder out) {
     int[] ints = out.ints();

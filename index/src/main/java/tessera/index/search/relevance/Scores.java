@@ -154,7 +154,8 @@ public final class Scores {
       for (int row = 0; row < ranks.length; row++) {
         long rank = sorted[lesser[row] + half - 1];
         long lead = rank - ranks[row];
-        lesser[row] += half & (int) ((lead ^ ((rank ^ ranks[row]) & (lead ^ rank))) >> (Long.SIZE - 1));
+        lesser[row] +=
+            half & (int) ((lead ^ ((rank ^ ranks[row]) & (lead ^ rank))) >> (Long.SIZE - 1));
       }
     }
     for (int row = 0; row < ranks.length; row++) {
