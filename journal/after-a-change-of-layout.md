@@ -25,7 +25,9 @@ They go over HTTP to any node of the heir, by the code that passes reads to the 
 
 An upgrading node keeps its snapshots from going back by waiting until it has the answer's. A relaying node never will, so it remembers the newest token that it has shown, and asks with that. A read has room for one token. If the client gave its own, that goes first, and the read is sent again only if the answer was behind.
 
-Not relayed: a change of synonyms or ranking with `if_since`, and one of the floor, which first read the node's own snapshot. They get `lagging` there.
+A run of the commands under TLS found that an export's token may also name its selection, which the check of the answer could not parse. So `tessera import` failed through the old cluster.
+
+Not relayed: a change of the configuration with `if_since`, and one of the floor, which first read the node's own snapshot. They get `lagging` there.
 
 ## One crossing
 
@@ -59,10 +61,11 @@ A soak with two promotions had shown about 1,200 `overloaded` and 52 `unavailabl
 In the second run every refused write and shed read came before the first fence, and none during or after either promotion. So `overloaded` was ordinary shedding.
 `unavailable` did not come again. A follower gives it when the source's primary has not said for 4 s that it is at work, as a starved one may not; that is a guess. `PromotionTest` now requires that a promotion refuses no write through any node.
 
-## Three faults that new seeds found
+## Four faults that new seeds found
 
-Of 2,200 seeds of `tessera-sim followers`, three failed. None lost a write.
+Of 2,800 seeds of `tessera-sim followers`, four failed. None lost a write.
 
 - **A follower's log opened with three records,** and all that handles a log with no write in it counts two. One whose only copy was damaged waited for ever. The lineage is now part of the `EPOCH` record.
 - **A takeover in doubt read an image's keys as if they lay in the record.** It called them damaged, found nothing to repair, and tried again for ever.
 - **The kept states remembered the first place of each part.** A follower can be brought one part twice, and a repair then opened a file that had gone, which ended the node. The seed passes with that change alone, and there is no scenario for it.
+- **A vouch from before the first copy blocked all later ones.** It named the empty state by the follower's own epoch. If that was above the source's, a node that took the image first waited for that epoch, and served nothing for a minute.

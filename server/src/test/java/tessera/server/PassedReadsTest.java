@@ -200,6 +200,16 @@ class PassedReadsTest extends ServerFixture {
     }
   }
 
+  @Test
+  void anHeirsExportMayHaveATokenThatNamesItsSelection() throws IOException {
+    handOverTo(
+        Token.parse(ok(old.client.search("{}")).required("token").asString()),
+        List.of(addressOf(old)),
+        List.of());
+
+    assertThat(call("POST /v1/export", "{\"fields\":[\"title\"]}").status()).isEqualTo(200);
+  }
+
   private void handOverTo(Token last, List<String> fit, List<String> others) {
     service.heir = new Heir(new StandIns(fit, others, true), last, true);
   }

@@ -54,6 +54,9 @@ public final class CommonSeq implements ReadPoint {
   public Optional<String> obstacle() {
     if (self.deposition().hasHappened()) {
       return Optional.of(Deposition.NOTICE);
+    } else if (self.store().lineage().role() == Lineage.Role.RELAYING) {
+      return Optional.of(
+          "its cluster has handed over to one of another layout, to which it passes them");
     }
     List<Integer> now = silent;
     // The primary's group may have no leader for just that reason.

@@ -30,7 +30,6 @@ import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
 import tessera.server.http.ResponseStream;
-import tessera.store.id.Token;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.node.ObjectNode;
@@ -171,7 +170,7 @@ final class PassedRead {
       for (String name = members.nextName(); name != null; name = members.nextName()) {
         members.nextToken();
         if (name.equals("token")) {
-          return order.admits(Token.parse(members.getString()));
+          return order.admits(ExportToken.parse(members.getString()).snapshot());
         }
         members.skipChildren();
       }

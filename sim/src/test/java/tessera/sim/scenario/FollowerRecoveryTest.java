@@ -15,6 +15,7 @@ import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
+import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedDisk.Backup;
 import tessera.store.id.Lineage.Role;
 import tessera.store.id.LogPosition;
@@ -196,5 +197,32 @@ class FollowerRecoveryTest extends FollowerScenario {
     first.start();
 
     assertLevel();
+  }
+
+  @Test
+  void theEmptyStateOfAFollowerWithMoreEpochsThanItsSourceStaysReached() {
+    start(Layout.of(3));
+    follower = cluster.newFollower(cluster.layout());
+    var uncopied = drop(across(FollowMessage.Copy.class));
+    var unlisted =
+        follower
+            .coordinator()
+            .impose(
+                Fate.REFUSED, call -> call.proposed() != null && call.proposed().group() != null);
+    follower.machines().forEach(Machine::start);
+    cluster.runFor(ofSeconds(1));
+    follower.machines().forEach(Machine::wipe);
+    unlisted.lift();
+    follower.machines().forEach(Machine::start);
+    cluster.runFor(ofSeconds(4));
+    Token vouched = follower.primary().store().snapshots().newestToken().orElseThrow();
+    assertThat(vouched.epoch()).isGreaterThan(roster().epoch());
+
+    uncopied.lift();
+    assertLevel();
+
+    assertThat(follower.primary().store().snapshots().reached(vouched))
+        .as("a vouch from before the copy, which later ones wait behind")
+        .isTrue();
   }
 }

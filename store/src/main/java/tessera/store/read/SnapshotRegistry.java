@@ -394,8 +394,10 @@ public final class SnapshotRegistry implements Snapshots {
       throw WRITE_LOST.because(
           "this cluster has not inherited seq " + token.seq() + " of cluster " + token.clusterId());
     }
-    if (token.seq() == 0 && group.get().isPartitioned()) {
-      // Before its first round, a group names the empty state by an epoch of its own.
+    if (token.seq() == 0
+        && (group.get().isPartitioned() || manifest.history().ownTerms() != null)) {
+      // Before its first round or its first copy, a group names the empty state by an epoch of its
+      // own.
       return true;
     }
     Epoch epoch =
