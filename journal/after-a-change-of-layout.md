@@ -40,6 +40,8 @@ The lender passes for a foreign node, so the puller's sessions, windows and piec
 | The lender ships its own log | That has the copies only once their round is decided, and the others need them to vote. |
 | The follower's primary pulls for all | Its group would have to hold every file, and every stream would pass through one node. |
 
+The first version went back to the lender half a second after each refusal. That was sooner than a silent node of the source is given up, so one seed in 800 asked the two in turn for ever. A group now waits for the source's answer first.
+
 In `SplitTest`, 1 to 4 partitions in the simulator:
 
 | bytes across the link | to the lender | to all groups |

@@ -207,7 +207,9 @@ class PassedReadsTest extends ServerFixture {
         List.of(addressOf(old)),
         List.of());
 
-    assertThat(call("POST /v1/export", "{\"fields\":[\"title\"]}").status()).isEqualTo(200);
+    try (Export export = client.export("{\"fields\":[\"title\"]}")) {
+      assertThat(lastLineOf(export)).isEqualTo("{\"done\":true,\"count\":2000}");
+    }
   }
 
   private void handOverTo(Token last, List<String> fit, List<String> others) {

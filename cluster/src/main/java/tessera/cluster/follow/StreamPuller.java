@@ -66,6 +66,7 @@ final class StreamPuller implements BlobFetcher.Listener {
     @Nullable RemoteLog log;
     long timeline;
     boolean hasImage;
+    boolean wasAnswered;
 
     /** The records after this may name files that have yet to cross. */
     @Nullable LogPosition needed;
@@ -166,8 +167,12 @@ final class StreamPuller implements BlobFetcher.Listener {
     }
     Want want = stream.want();
     if (!(want instanceof SourceStream.Nothing)) {
+      // A return to the lender would hide it if the source's node is silent.
+      boolean awaitsTheSource = session != null && !isBorrowing() && !session.wasAnswered;
       Member from =
-          borrower != null && want instanceof Records ? borrower.lender().orElse(peer) : peer;
+          borrower != null && want instanceof Records && !awaitsTheSource
+              ? borrower.lender().orElse(peer)
+              : peer;
       if (session == null || !session.from.equals(from) || !goesOn(session, want)) {
         begin(from, want);
       }
@@ -239,9 +244,9 @@ final class StreamPuller implements BlobFetcher.Listener {
         advance();
       }
       case FollowMessage.Exporting news when isOf(open, news.session()) -> {
-        patience = FIRST_PATIENCE;
+        patience = isBorrowing() ? patience : FIRST_PATIENCE;
         offers = stream.expect(news.offers());
-        if (open.log != null && stream.lacking().isEmpty()) {
+        if (open.log != null && stream.lacking().isEmpty() && !isBorrowing()) {
           refusals = 0;
           open.needed = open.log.taken().position();
         }
@@ -285,6 +290,7 @@ final class StreamPuller implements BlobFetcher.Listener {
     if (open.id != id) {
       return false;
     }
+    open.wasAnswered = true;
     heardAt = self.now();
     return true;
   }

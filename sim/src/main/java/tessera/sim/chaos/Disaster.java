@@ -122,7 +122,12 @@ final class Disaster {
 
   private static boolean isLevel(Cluster side) {
     return side.machines().stream().allMatch(Machine::isUp)
-        && side.groups().stream().allMatch(group -> group.roster().primary().isPresent())
+        && side.groups().stream()
+            .allMatch(
+                group ->
+                    group.roster().primary().isPresent()
+                        && group.leader().isUp()
+                        && group.leader().store().config().isPresent())
         && side.groups().stream()
                 .map(group -> group.leader().store().snapshots().newestSeq())
                 .distinct()

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.FileMessage;
 import tessera.cluster.env.FollowMessage;
@@ -43,6 +44,22 @@ class SplitTest extends FollowerScenario {
             .and(link.negate()));
 
     writeFor(ofSeconds(5));
+
+    assertLevel();
+  }
+
+  @Test
+  void aGroupThatTheLenderRefusesLeavesASilentNodeOfTheSource() {
+    start(Layout.of(3));
+    startFollower(cluster.layout().withPartitions(2));
+    Machine[] borrowers = follower.primaryGroup().machines().toArray(Machine[]::new);
+    Stream.of(borrowers).forEach(Machine::kill);
+    writeFor(ofSeconds(3));
+    Machine askedFirst =
+        cluster.machines().stream().filter(node -> !node.equals(p)).findFirst().orElseThrow();
+    drop(Cluster.sentBy(askedFirst).and(Cluster.sentTo(borrowers)));
+
+    Stream.of(borrowers).forEach(Machine::start);
 
     assertLevel();
   }
