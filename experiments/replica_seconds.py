@@ -3,7 +3,8 @@
 30 s and its worst seconds: searches, those over 20 ms, µs for each on the loops, segments, and hundredths of a core."""
 import collections, glob, re, sys, time, urllib.request
 
-GROUPS = {"http": "http", "copy": "copy", "mainten": "maint", "loop": "loop", "peer": "peer", "Compiler": "jit", "GC Th": "gc"}
+GROUPS = {"http": "http", "copy": "copy", "mainten": "maint", "loop": "loop", "peer": "peer", "Compiler": "jit", "GC Th": "gc",
+          "G1 ": "gc", "merge": "rounds", "flush": "rounds", "searches": "long", "disk-reads": "long", "promoter": "maint"}
 pid, port = sys.argv[1:3]
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -31,7 +32,7 @@ def show(start, rows):
     print(start, *(round(x) for x in (mean("n"), mean("late"), micros, *map(mean, COLUMNS))))
 
 
-COLUMNS = ["segs", "http", "wait", "copy", "maint", "loop", "peer", "jit", "gc", "rest"]
+COLUMNS = ["segs", "http", "wait", "copy", "maint", "loop", "peer", "jit", "gc", "rounds", "long", "rest"]
 seconds, before = [], None
 while glob.glob(f"/proc/{pid}/task/*"):
     try:

@@ -174,6 +174,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Where a replica's tail came from](the-tail.md)
 - [What a replica does beside its searches](replica-tail.md)
 - [What the executor's pieces came to](the-pieces-together.md)
+- [What is left to gain around the executor](replica-overheads.md)
 - [One graded list for each segment](one-graded-list.md)
 - [Warm before ready](warm-up.md)
 - [Why a shop's traffic is shed at 70% of flat out](the-first-warming.md)

@@ -241,7 +241,7 @@ public final class Replica implements RoleState {
   }
 
   private SubtreeReport stateOf(Uplink to, Optional<LogPosition> pin) {
-    List<Blob> held = offers();
+    List<Blob> held = offers().stream().filter(self.store().blobs()::isPrepared).toList();
     List<Blob> settled =
         context.freshness().isServing()
             ? held.stream().filter(context.children()::haveSettled).toList()

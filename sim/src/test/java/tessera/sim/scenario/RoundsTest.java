@@ -14,7 +14,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.env.FileMessage.Chunk;
+import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.SimulatedNetwork.Rule;
+import tessera.store.env.Loop.Lane;
 import tessera.store.id.LogPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
@@ -46,6 +48,24 @@ class RoundsTest extends Scenario {
     cluster.await("the merge", () -> !mergesWithRounds().isEmpty());
 
     assertThat(mergesWithRounds().getFirst().needs()).allMatch(r.store().blobs()::holds);
+    assertRecoversWith("batch1-0");
+  }
+
+  @Test
+  void aMergeWaitsForAReplicaThatIsStillApplyingItsRound() {
+    Rule output = pileUpPatches();
+    List<Packet> chunks = watch(carrying(Chunk.class));
+    r.loop().stall(Lane.MERGE);
+    output.lift();
+    cluster.runFor(ofSeconds(1));
+    assertThat(chunks)
+        .map(packet -> ((Chunk) packet.message()).blob())
+        .anyMatch(blob -> CatchUpRound.is(blob) && r.store().blobs().holds(blob));
+    assertThat(mergesWithRounds()).isEmpty();
+
+    r.loop().unstall(Lane.MERGE);
+    cluster.await("the merge", () -> !mergesWithRounds().isEmpty());
+
     assertRecoversWith("batch1-0");
   }
 

@@ -79,6 +79,16 @@ public final class BlobStore implements Blobs {
     return find(blob) != null;
   }
 
+  @Override
+  public boolean isPrepared(Blob blob) {
+    Held own = find(blob);
+    return own != null
+        && (own.round == null
+            || held.values().stream()
+                .map(each -> each.preparedJournals)
+                .noneMatch(journals -> journals != null && journals.isApplying(own.extent)));
+  }
+
   public DeltaCache deltas() {
     return deltas;
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.BackgroundWork;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
@@ -32,6 +33,11 @@ final class PreparedJournals {
   private MergeChanges ofRecord = MergeChanges.NONE;
   private boolean working;
 
+  /** The first round, while a job applies it. It has all that changed during the long copy. */
+  private @Nullable Extent leisurely;
+
+  private volatile boolean isHurried;
+
   /** {@code rounds} gives those that are held, by ordinal. */
   PreparedJournals(
       StoreContext context,
@@ -49,7 +55,13 @@ final class PreparedJournals {
     SegmentJournals taken = journals;
     journals = null;
     working = false;
+    isHurried = true;
     return taken;
+  }
+
+  /** Whether a job that gives way to reads is applying this round. */
+  boolean isApplying(Extent round) {
+    return round.equals(leisurely);
   }
 
   /** Applies the next round, if it has come. */
@@ -60,7 +72,15 @@ final class PreparedJournals {
     }
     Optional<Extent> round = rounds.apply(before.rounds());
     if (round.isPresent()) {
-      run(Lane.MERGE, List.of(file, round.get().file()), () -> before.withRound(round.get()));
+      // Later ones never pause, since each must take less time than the one before.
+      boolean isFirst = before.rounds() == 0;
+      leisurely = isFirst ? round.get() : null;
+      run(
+          Lane.MERGE,
+          List.of(file, round.get().file()),
+          () ->
+              BackgroundWork.call(
+                  () -> before.withRound(round.get()), () -> !isFirst || isHurried));
       return;
     }
     MergeChanges changes = ofRecord;
@@ -74,6 +94,7 @@ final class PreparedJournals {
   /** See {@link BlobStore#applyAhead}. */
   boolean finishWith(MergeChanges changes, Runnable done) {
     ofRecord = changes;
+    isHurried = true;
     advance();
     if (working) {
       waiting.add(done);
@@ -100,6 +121,7 @@ final class PreparedJournals {
   private void ended(@Nullable SegmentJournals result) {
     journals = working ? result : null;
     working = false;
+    leisurely = null;
     advance();
     if (!working) {
       List<Runnable> served = List.copyOf(waiting);

@@ -16,6 +16,11 @@ public interface Blobs {
   /** Whether the blob is here whole, verified, durable and ready for use. */
   boolean holds(Blob blob);
 
+  /** Whether it is held, and a record that came to need it would not wait for a long job. */
+  default boolean isPrepared(Blob blob) {
+    return holds(blob);
+  }
+
   /** Reads a range, off the loop. Gives nothing if the blob is not here, or no longer. */
   void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done);
 
