@@ -44,4 +44,5 @@ The listings were cut, but not under `distinct`, which had four fifths of the fu
 ## What is left
 
 Most of an ask in so small a partition is what every search costs once: parsing, guesses at the words, look-ups and plans. No margin touches that. Fewer and larger partitions do.
+The sample read its prices one doc at a time. Overlapping those cache misses, and those of its values, gained 1.07 times on pages with no words, and nothing that shows in the mix.
 Leaving the ids out of the facets' sample would save about 4%, but ties in rank at the cut would then take a round. It was not tried.

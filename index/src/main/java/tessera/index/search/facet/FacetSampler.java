@@ -12,6 +12,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.SearchContext;
 import tessera.index.columns.KeywordColumn;
+import tessera.index.columns.NumericColumn;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.memory.HeapBudget;
 import tessera.index.search.plan.DocBatch;
@@ -77,10 +78,12 @@ final class FacetSampler {
     IntsRefBuilder slots = new IntsRefBuilder();
     lengths.grow(size);
     slots.grow(size);
-    List<BytesRef> distinct = new ArrayList<>();
+    IntsRefBuilder ids = new IntsRefBuilder();
     Map<Integer, Integer> slotsById = HashMap.newHashMap(Math.min(size, DocBatch.CAPACITY));
-    if (facet.ranges().isEmpty() && size <= DocBatch.CAPACITY) {
+    if (size <= DocBatch.CAPACITY && facet.ranges().isEmpty()) {
       loadValues(facet);
+    } else if (size <= DocBatch.CAPACITY) {
+      loadNumbers(facet);
     }
     for (Run run : runs) {
       context.check();
@@ -90,12 +93,17 @@ final class FacetSampler {
       }
       reader.readEach(facet.field(), run.live.segment(), run.docs, table, lengths);
       for (int i = 0; i < reader.ids.length(); i++) {
-        Integer known = slotsById.putIfAbsent(reader.ids.intAt(i), distinct.size());
-        slots.append(known == null ? distinct.size() : known);
+        Integer known = slotsById.putIfAbsent(reader.ids.intAt(i), ids.length());
+        slots.append(known == null ? ids.length() : known);
         if (known == null) {
-          distinct.add(table.value(reader.ids.intAt(i)));
+          ids.append(reader.ids.intAt(i));
         }
       }
+    }
+    // In a loop of its own, their cache misses overlap.
+    List<BytesRef> distinct = new ArrayList<>(ids.length());
+    for (int i = 0; i < ids.length(); i++) {
+      distinct.add(table.value(ids.intAt(i)));
     }
     return new FacetSample.Column(distinct, lengths.toIntsRef().ints, slots.toIntsRef().ints);
   }
@@ -147,6 +155,17 @@ final class FacetSampler {
       KeywordColumn column = run.live.segment().keywords(facet.field());
       column.locate(run.docs, 0, run.docs.length, values);
       sum += column.loadOrdinals(values, run.docs.length);
+    }
+    PrefetchBatch.keep(sum);
+  }
+
+  private void loadNumbers(Facet facet) {
+    int sum = 0;
+    for (Run run : runs) {
+      NumericColumn column = run.live.numbers(facet.field());
+      for (int i = 0; i < run.docs.length && !column.isEmpty(); i++) {
+        sum += column.load(run.docs[i]);
+      }
     }
     PrefetchBatch.keep(sum);
   }
