@@ -72,7 +72,7 @@ final class HttpRequests implements Target {
               case "read" -> completedFuture(snapshot);
               case "isServing" -> true;
               case "watch" -> null;
-              case "unready", "partitions" -> Optional.empty();
+              case "unready", "partitions", "heir" -> Optional.empty();
               default -> {
                 if (method.getReturnType() != boolean.class) {
                   throw UNAVAILABLE.because("there is no cluster");
