@@ -79,7 +79,11 @@ A standby answers every piece of a record and every notice of a commit, and queu
 The replica's other threads took 0.145 cores in place of 0.156, which is about 1% of the replica and near the noise.
 
 It was left out, since it changes the simulator's draws, and two scenarios then fail for reasons of their own. `VersionFloorTest.aClockThatJumps…` takes a version from a second machine's clock, which may be days behind.
-`PinsTest.nodesThatAreShortOfHeap…` fails with five of eight other seeds without the patch: the other nodes evict a snapshot that a leaf still has open, about one lease after it was first read. **The cause of that was not found.**
+`PinsTest.nodesThatAreShortOfHeap…` failed with five of eight other seeds without the patch, in two ways:
+
+- It expected one unread snapshot to be evicted, which could be one of the evenly spaced states that are kept. It now takes two in a row.
+- **Not mended:** up to 32 spaced states go last, after even a snapshot that another node is reading. With the test's 1 MB they can fill the allowance, and the other nodes then answer `too_stale` for it. Two of nine seeds still show that.
+  Letting read snapshots go last would lose the spaced ones under a flood of cursors, so the cure may be to thin those out first.
 
 ## The slow second after a large merge
 

@@ -176,7 +176,8 @@ class PinsTest extends Scenario {
     // The oldest state is kept in any case.
     try (Snapshot _ = cluster.read(p, after(saveBatch()))) {
       saveSingly(300);
-      Token unused = cluster.save("unused").token();
+      // A few evenly spaced states are kept too, and any one of these may be among them.
+      List<Token> unused = List.of(cluster.save("unused").token(), cluster.save("idle").token());
       Snapshot scan = cluster.read(leaf, after(cluster.save("scanned").token()));
       saveSingly(700);
       Token cursor = cluster.save("paged").token();
@@ -185,7 +186,9 @@ class PinsTest extends Scenario {
       leaf.kill();
       saveSingly(300);
 
-      assertThat(refusalOf(p, at(unused))).as("an evicted snapshot").contains(Code.TOO_STALE);
+      assertThat(unused.stream().map(token -> refusalOf(p, at(token))))
+          .as("an evicted snapshot")
+          .contains(Optional.of(Code.TOO_STALE));
       for (Machine machine : cluster.machines()) {
         if (machine.isUp()) {
           assertKept(scan.token(), machine);
