@@ -58,6 +58,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Where writes stall, and what did not speed them up](write-stalls.md)
 - [Three small costs of feeds: relisting, a wait, and system calls](feeds-front-door.md)
 - [Long descriptions on a full link](full-primary-link.md)
+- [What holds up a feed's acknowledgements](feeds-and-flushes.md)
 
 ## Replication and takeover
 

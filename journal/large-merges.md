@@ -35,3 +35,29 @@ Small segments piled up, and writes were refused as `overloaded`. By the arithme
 at once on a disk that is filling. Now a reservation follows its file, and only the unwritten part counts (`RoomTest`).
 
 The full-disk tests had not met this because their merges end in one step.
+
+## For partitions of 100M listings
+
+Such a partition is about 61 GB, so 6 GiB would leave ten to twenty large segments. The limit is now a fifth of the index, from 6 GiB up to 12. An output is loaded beside its inputs, and so no node needs a greater share of spare memory than one of 30 GiB did.
+
+A disk of 18 GB allowed 60M `tiny` listings in a lone store, on five crowded cores. For that run the limit was set to 12 GB.
+
+    bin/tessera-bench aged --variant tiny --listings 60000000 --updates 15000 --age 420s --writing --threads 1 --keep
+
+| one run | |
+| --- | --- |
+| First load | 181,000 a second |
+| A merge into one file of 8.9 GB, under 15,000 updates a second | About 130 s, and the updates kept their rate |
+| `market` searches on one thread, p99; before that merge | 4.3 ms; 6.8 |
+| The checkpoint, after 7M updates | 43 MB |
+| Opening it again: serving; loaded | 7 s; 16 s |
+| Of 20,000 listings drawn from the load | 121 were gone, and the updates include deletes. Each of the rest was found by its id, and by its title and seller. |
+
+No file of that size has been copied to another node. We read every cast to `int` in the code of copies, checkpoints, repairs, backups and patches, and none is of a large file's length or offset.
+A segment cannot hold 2^31 values of one keyword field, which in 12 GiB would take listings of little but one-letter tags.
+
+**Reading found one flaw.** A segment was rewritten once its journal had 128 bytes a listing, but a journal took no patch past 1 GiB. So from 8.4M listings on it filled first, and every further change of a price indexed its listing again.
+Both limits now come from `PatchPolicy`: a journal may take 4 GiB, and is rewritten at half of its room. No run has filled one.
+
+**Checkpoints are still written whole.** Their size follows the patches that merges have not yet folded, and not the listings. They are written at 1 MB/s, or when they free sixteen times their size, so 1.2 GB would be written every 20 minutes and a restart would replay that much log.
+An incremental format was not built, and one builder's load rate is as it was.
