@@ -101,9 +101,14 @@ public final class CertainWords {
         first = end;
       }
     }
-    Set<String> ofParts = new HashSet<>();
+    Set<String> guesses = new HashSet<>();
+    if (analysis.hasSixthRules()) {
+      GroupedCodes.ofQuery(pieces, false).stream()
+          .filter(code -> code.dropsAPoint(pieces))
+          .forEach(code -> guesses.add(Plurals.fold(code.word())));
+    }
     for (Language language : analysis.languages()) {
-      pieces.forEach(piece -> ofParts.addAll(guessedStemsOf(piece, language)));
+      pieces.forEach(piece -> guesses.addAll(guessedStemsOf(piece, language)));
     }
     for (Alternative other : analysis.parseEveryWord(text).alternatives()) {
       String word = other.words().getFirst();
@@ -113,7 +118,7 @@ public final class CertainWords {
           && !bound.get(other.from())
           && !bound.get(other.to())
           && !joinsLetters
-          && !ofParts.contains(word)) {
+          && !guesses.contains(word)) {
         addSpelling(other.from(), other.to(), word);
       }
     }
@@ -217,8 +222,8 @@ public final class CertainWords {
       List<String> all = foldings.stream().flatMap(List::stream).toList();
       Map<String, Set<Signs>> signs = numbers.isEmpty() ? Map.of() : Signs.byNumber(all);
       if (analysis.hasSixthRules() && !numbers.isEmpty()) {
-        // Numbers that stand apart need not be one code, but thousands are one number.
-        GroupedCodes.spacedIn(all).stream()
+        // Thousands are one number.
+        GroupedCodes.ambiguousIn(all).stream()
             .filter(code -> !signs.containsKey(code.replaceFirst("\\D+$", "")))
             .forEach(indexed::remove);
       }
@@ -240,7 +245,7 @@ public final class CertainWords {
     Set<String> words = new HashSet<>();
     for (Value value : values) {
       analysis.indexWordsDespiteFaults(
-          new BytesRef(value.text()), null, word -> words.add(word.utf8ToString()));
+          new BytesRef(MeasureSigns.withWholeNumbers(value.text())), null, word -> words.add(word.utf8ToString()));
       words.addAll(stemsOf(value.shownBy(analysis), value.language()));
     }
     return words;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import tessera.index.text.TextPiece.Kind;
 
 /**
@@ -30,6 +31,19 @@ final class GroupedCodes {
     boolean isIndexed() {
       return word.length() > MIN_DIGITS;
     }
+
+    /** Whether some group has a point or a slash, and so may be a number with another value. */
+    boolean dropsAPoint(List<TextPiece> pieces) {
+      return pieces.subList(from, to).stream().anyMatch(each -> !groupOf(each).equals(each.text()));
+    }
+
+    private boolean hidesASeam(List<TextPiece> pieces) {
+      return IntStream.range(from + 1, to)
+          .anyMatch(
+              at ->
+                  !pieces.get(at - 1).isLinked()
+                      || (pieces.get(at - 1).endsWithDigit() && pieces.get(at).startsWithDigit()));
+    }
   }
 
   private GroupedCodes() {}
@@ -51,8 +65,11 @@ final class GroupedCodes {
         });
   }
 
-  /** Those that some folded texts are indexed by, and that have a space in them there. */
-  static Set<String> spacedIn(List<String> foldings) {
+  /**
+   * Those that some folded texts are indexed by, and that other texts give too: "1/11/2024" is not
+   * "11/1/2024", and numbers that stand apart need not be one code.
+   */
+  static Set<String> ambiguousIn(List<String> foldings) {
     Set<String> words = new HashSet<>();
     for (String folded : foldings) {
       List<TextPiece> pieces = Analysis.piecesByNewestRules(folded);
@@ -61,8 +78,7 @@ final class GroupedCodes {
           MIN_DIGITS,
           () -> true,
           code -> {
-            if (code.isIndexed()
-                && !pieces.subList(code.from, code.to - 1).stream().allMatch(TextPiece::isLinked)) {
+            if (code.isIndexed() && (code.hidesASeam(pieces) || code.dropsAPoint(pieces))) {
               words.add(Plurals.fold(code.word));
             }
           });

@@ -19,7 +19,17 @@ final class MeasureSigns {
               + "|(?<=\\d)(?:(?<point>٫)|٬)(?=\\d)",
           Pattern.UNICODE_CHARACTER_CLASS);
 
+  private static final Pattern ARABIC_SEPARATOR =
+      Pattern.compile("(?<=\\p{Nd})[٫٬](?=\\p{Nd})");
+
   private MeasureSigns() {}
+
+  /** With only the Arabic point and comma read, so that the 5 of 2٫5 is no number by itself. */
+  static String withWholeNumbers(String text) {
+    return text.indexOf('٫') < 0 && text.indexOf('٬') < 0
+        ? text
+        : ARABIC_SEPARATOR.matcher(text).replaceAll(sign -> sign.group().equals("٫") ? "." : ",");
+  }
 
   static TextPassage read(TextPassage text) {
     return ALL.containsNone(text.text)

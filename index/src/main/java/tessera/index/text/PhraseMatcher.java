@@ -40,7 +40,7 @@ public final class PhraseMatcher {
   }
 
   static List<String> foldingsOf(String text) {
-    String shown = Tokens.withGroupsMarked(text);
+    String shown = Tokens.withGroupsMarked(MeasureSigns.withWholeNumbers(text));
     String folded = Analysis.foldByNewestRules(shown);
     return Folding.withUmlautsSpeltOut(shown)
         .map(speltOut -> List.of(folded, Analysis.foldByNewestRules(speltOut)))
