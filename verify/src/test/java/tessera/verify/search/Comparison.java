@@ -123,6 +123,8 @@ final class Comparison {
           .forEach(task -> task.join().ifPresent(failure -> fail(failure, pool)));
     }
     answers.clear();
+    // Each partition has a node's caches, so a few snapshots' worth would fill the heap.
+    partitioned.clear();
   }
 
   private static void fail(AssertionError failure, ForkJoinPool pool) {
