@@ -1,7 +1,7 @@
 import { Cluster, NOTHING } from "./cluster.js";
 import { RefusedError } from "./errors.js";
 import { Export, type Item } from "./export.js";
-import { encode } from "./json.js";
+import { encodeBatch } from "./json.js";
 import { Transport } from "./transport.js";
 import type * as Api from "./types.js";
 import { Writes, newKey } from "./writes.js";
@@ -133,7 +133,7 @@ export class Session {
 
   /** What the batch would do now, or the refusal that it would get. It changes nothing. */
   async dryRun(operations: Iterable<Api.Operation>): Promise<Api.Written> {
-    return this.writes.dryRun([...operations].map(encode).join("\n"));
+    return this.writes.dryRun(encodeBatch([...operations]));
   }
 
   /**
@@ -148,8 +148,8 @@ export class Session {
     return written;
   }
 
-  async #send(operations: unknown[], { key, skipInvalid }: WriteOptions = {}): Promise<Api.Written> {
-    const body = operations.map(encode).join("\n");
+  async #send(operations: object[], { key, skipInvalid }: WriteOptions = {}): Promise<Api.Written> {
+    const body = encodeBatch(operations);
     if (key !== undefined) await this.#placeMark();
     const written = await this.writes.send(
       skipInvalid ? "/v1/writes?invalid=skip" : "/v1/writes",
@@ -173,7 +173,7 @@ export class Session {
   async #carrying<T>(request: Request, send: (carried: Request) => Promise<T>): Promise<T> {
     const held = this.#mark;
     if (!held || namesSnapshot(request)) return send(request);
-    if (request.token !== undefined) {
+    if (request.token != null) {
       // A request has one token, so the mark is raised until it stands for both.
       await this.search(NOTHING);
       const reached = await this.cluster.read<Snapshot>("/v1/search", { ...NOTHING, token: request.token });
@@ -214,7 +214,8 @@ export class Client extends Session {
   }
 }
 
+/** A node takes null for no value, and that is what `URLSearchParams.get` gives on a first page. */
 function namesSnapshot(request: Request): boolean {
   const searches = [request, ...(request.searches ?? [])];
-  return request.at !== undefined || searches.some((search) => search.after !== undefined && !search.newest);
+  return request.at != null || searches.some((search) => search.after != null && !search.newest);
 }

@@ -47,12 +47,13 @@ class AllClientsIT {
   private static final int EXPORTED = 20_000;
 
   private final List<Puppet> clients = new ArrayList<>();
+  private InstalledClients installed;
   private LocalCluster cluster;
   private String access;
 
   @BeforeAll
   void start(@TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
-    var installed = InstalledClients.in(directory.resolve("project"));
+    installed = InstalledClients.in(directory.resolve("project"));
     Path secrets = directory.resolve("secrets");
     tessera(0, "secrets", "create", secrets);
     Path ca = Files.writeString(directory.resolve("ca.pem"), tessera(0, "secrets", "ca", secrets));
@@ -105,6 +106,18 @@ class AllClientsIT {
       client.result("write", put("{'id':'later'}"));
       assertThat(stock(client)).isZero();
     }
+  }
+
+  @Test
+  void anAbsentValueInJavaScriptWidensNoWriteAndDropsNoToken() throws Exception {
+    String file = "absent-values.mjs";
+    Process program =
+        installed
+            .command(file, Files.readString(Path.of("src/test/clients", file)))
+            .redirectErrorStream(true)
+            .start();
+    List<String> output = program.inputReader().readAllLines();
+    assertThat(program.waitFor()).as("%s", output).isZero();
   }
 
   @Test
