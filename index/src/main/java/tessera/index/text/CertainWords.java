@@ -245,7 +245,9 @@ public final class CertainWords {
     Set<String> words = new HashSet<>();
     for (Value value : values) {
       analysis.indexWordsDespiteFaults(
-          new BytesRef(MeasureSigns.withWholeNumbers(value.text())), null, word -> words.add(word.utf8ToString()));
+          new BytesRef(MeasureSigns.withWholeNumbers(value.text())),
+          null,
+          word -> words.add(word.utf8ToString()));
       words.addAll(stemsOf(value.shownBy(analysis), value.language()));
     }
     return words;

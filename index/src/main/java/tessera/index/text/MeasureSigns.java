@@ -19,8 +19,7 @@ final class MeasureSigns {
               + "|(?<=\\d)(?:(?<point>٫)|٬)(?=\\d)",
           Pattern.UNICODE_CHARACTER_CLASS);
 
-  private static final Pattern ARABIC_SEPARATOR =
-      Pattern.compile("(?<=\\p{Nd})[٫٬](?=\\p{Nd})");
+  private static final Pattern ARABIC_SEPARATOR = Pattern.compile("(?<=\\p{Nd})[٫٬](?=\\p{Nd})");
 
   private MeasureSigns() {}
 

@@ -1,5 +1,6 @@
 package tessera.verify.oracle;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +64,31 @@ final class StoredRankings {
   private static void add(JsonNode rule, ObjectNode search) {
     boolean isScored = Scoring.isAskedFor(Search.speltOut(search));
     for (String list : isScored ? List.of("pinned", "boosts", "candidates") : List.of("pinned")) {
-      rule.path(list).forEach(each -> search.withArrayProperty(list).add(each));
+      rule.path(list)
+          .valueStream()
+          .takeWhile(each -> fits(search.deepCopy(), list, each))
+          .forEach(each -> search.withArrayProperty(list).add(each));
     }
     if (rule.has("filter")) {
       search.withObjectProperty("filter").withArrayProperty("$and").add(rule.get("filter"));
     }
+  }
+
+  private static boolean fits(ObjectNode search, String list, JsonNode entry) {
+    search.withArrayProperty(list).add(entry);
+    List<Integer> limits = new ArrayList<>();
+    for (JsonNode own : search.path("candidates")) {
+      limits.add(
+          own.path("limit").asInt(own.has("positions") ? 3 * own.get("positions").size() : 100));
+    }
+    for (JsonNode boost : search.path("boosts")) {
+      if (boost.has("candidates")) {
+        limits.add(boost.get("candidates").asInt());
+      }
+    }
+    return search.path("pinned").size() <= 100
+        && search.path("boosts").size() <= 32
+        && limits.size() <= 8
+        && limits.stream().mapToInt(Integer::intValue).sum() <= 1000;
   }
 }

@@ -103,6 +103,24 @@ class OwnRankingTest extends ShopFixture {
   }
 
   @Test
+  void rulesThatAreTooMuchTogetherAddWhatFits() {
+    String sixty = "'a'" + ",'gone'".repeat(59);
+    String boosts = ",{'filter':{'tags':'ad'},'points':1}".repeat(20).substring(1);
+    String rule = "'pinned':[%s],'boosts':[%s],'candidates':[{'limit':600},{},{},{'limit':1}]";
+    catalogue.setRanking(
+        json(
+            "'rules':{'one':{'contains':'oak',%s},'two':{'contains':'chair',%s}}"
+                .formatted(
+                    rule.formatted(sixty, boosts),
+                    rule.formatted("'b'," + sixty + ",'lamp'", boosts))));
+    String search = "'q':'oak chair','preset':'shopper','scores':true,'limit':200";
+    assertThat(ids(search)).startsWith("a", "b").doesNotContain("lamp");
+    assertThat(answer(search).path("scores").findValuesAsString("boosts")).contains("32");
+    assertThat(ids(search + ",'candidates':[{'positions':[1]}" + ",{'limit':1}".repeat(6) + "]"))
+        .containsSequence("a", "b");
+  }
+
+  @Test
   void nothingIsStoredThatWouldGetSearchesRefused() {
     Config empty = new Config(schema().toJson(), Limits.DEFAULT);
     Config stored =

@@ -5,11 +5,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.ranking.ListLimits;
 import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.facet.FacetPart;
 import tessera.index.search.page.SkippedValues;
 import tessera.index.search.request.Also;
-import tessera.index.search.request.Candidates;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.request.Similar;
@@ -79,7 +79,7 @@ record SearchAsk(
 
   /** With room for the pinned listings and the candidates, which a page may have to pass over. */
   private static final int MAX_HITS =
-      SearchRequest.MAX_HITS + 200 + Candidates.MAX_HITS + Also.MAX_IDS + Similar.MAX_LIMIT;
+      SearchRequest.MAX_HITS + 200 + ListLimits.MAX_CANDIDATES + Also.MAX_IDS + Similar.MAX_LIMIT;
 
   boolean isEmpty() {
     return counts.isEmpty() && hits.count == 0 && hits.groups.isEmpty() && fetched.isEmpty();

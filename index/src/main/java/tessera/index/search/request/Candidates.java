@@ -1,10 +1,13 @@
 package tessera.index.search.request;
 
 import static tessera.index.Refusal.Code.TOO_LARGE;
+import static tessera.index.ranking.ListLimits.MAX_CANDIDATES;
+import static tessera.index.ranking.ListLimits.MAX_CANDIDATE_LISTS;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import tessera.index.ranking.ListLimits;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 
@@ -15,34 +18,26 @@ import tools.jackson.databind.JsonNode;
  * @param positions if there are any, its first matches take those instead, and none is scored
  */
 public record Candidates(List<Order> sort, Condition filter, int limit, List<Integer> positions) {
-  /** Of all a request's lists together. */
-  public static final int MAX_HITS = 1_000;
-
-  private static final int MAX_LISTS = 8;
   private static final int MAX_POSITIONS = 50;
-
-  /** A match may be pinned already, or be a variant of one that is. */
-  private static final int TRIED_FOR_POSITION = 3;
-
-  private static final int DEFAULT_LIMIT = 100;
 
   static List<Candidates> readAll(JsonNode list, Query query, Schema schema) {
     RequestBody.require(
         list.isArray() && list.valueStream().allMatch(JsonNode::isObject),
         "must be a list of objects with sort, filter or limit");
-    if (list.size() > MAX_LISTS) {
-      throw TOO_LARGE.because("may hold up to " + MAX_LISTS);
+    if (list.size() > MAX_CANDIDATE_LISTS) {
+      throw TOO_LARGE.because("may hold up to " + MAX_CANDIDATE_LISTS);
     }
     return list.valueStream().map(each -> read(each, query, schema)).toList();
   }
 
   /** Takes those of {@code candidates} and of the boosts. */
   static void requireFewEnough(List<Candidates> all) {
-    if (all.size() > MAX_LISTS) {
-      throw TOO_LARGE.because("candidates: may hold up to " + MAX_LISTS + ", with the boosts'");
+    if (all.size() > MAX_CANDIDATE_LISTS) {
+      throw TOO_LARGE.because(
+          "candidates: may hold up to " + MAX_CANDIDATE_LISTS + ", with the boosts'");
     }
-    if (!all.isEmpty() && all.stream().mapToInt(Candidates::limit).sum() > MAX_HITS) {
-      throw TOO_LARGE.because("candidates: their limits may add up to " + MAX_HITS);
+    if (!all.isEmpty() && all.stream().mapToInt(Candidates::limit).sum() > MAX_CANDIDATES) {
+      throw TOO_LARGE.because("candidates: their limits may add up to " + MAX_CANDIDATES);
     }
   }
 
@@ -53,8 +48,8 @@ public record Candidates(List<Order> sort, Condition filter, int limit, List<Int
       return Optional.empty();
     }
     RequestBody.require(
-        RequestBody.isInteger(limit, 1, MAX_HITS),
-        "candidates: must be an integer from 1 to " + MAX_HITS);
+        RequestBody.isInteger(limit, 1, MAX_CANDIDATES),
+        "candidates: must be an integer from 1 to " + MAX_CANDIDATES);
     return Optional.of(list.apply(limit.intValue()));
   }
 
@@ -94,8 +89,8 @@ public record Candidates(List<Order> sort, Condition filter, int limit, List<Int
                 keys -> Order.parseAll(keys, field -> query.ringOf(field, List.of(own)), schema))
             .orElse(List.of(new Order.BestMatch())),
         own,
-        body.read("limit", value -> RequestBody.integer(value, 1, MAX_HITS))
-            .orElse(positions.isEmpty() ? DEFAULT_LIMIT : TRIED_FOR_POSITION * positions.size()),
+        body.read("limit", value -> RequestBody.integer(value, 1, MAX_CANDIDATES))
+            .orElse(ListLimits.usualCandidates(positions.size())),
         positions);
   }
 

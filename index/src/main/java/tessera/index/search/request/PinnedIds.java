@@ -2,6 +2,7 @@ package tessera.index.search.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.index.Refusal.Code.TOO_LARGE;
+import static tessera.index.ranking.ListLimits.MAX_PINS;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +19,6 @@ import tools.jackson.databind.JsonNode;
  * @param filters the search's own, with its quotes and minus signs, which they must pass
  */
 public record PinnedIds(List<byte[]> ids, List<Integer> positions, Query filters) {
-  private static final int MAX_IDS = 100;
 
   static Optional<PinnedIds> read(RequestBody body, Query query) {
     return body.read("pinned", PinnedIds::positionsById)
@@ -34,8 +34,8 @@ public record PinnedIds(List<byte[]> ids, List<Integer> positions, Query filters
   /** In the order of the list, where an id counts the first time. */
   private static Map<String, Integer> positionsById(JsonNode list) {
     RequestBody.require(list.isArray(), "must be a list of ids");
-    if (list.size() > MAX_IDS) {
-      throw TOO_LARGE.because("may hold up to " + MAX_IDS + " ids");
+    if (list.size() > MAX_PINS) {
+      throw TOO_LARGE.because("may hold up to " + MAX_PINS + " ids");
     }
     Map<String, Integer> pins = new LinkedHashMap<>();
     for (JsonNode pin : list) {

@@ -2,6 +2,7 @@ package tessera.index.search.request;
 
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.TOO_LARGE;
+import static tessera.index.ranking.ListLimits.MAX_BOOSTS;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -25,7 +26,6 @@ public final class Relevance {
   private static final int DEFAULT_FALLBACK_WINDOW = 300;
 
   private static final int MAX_WINDOW = 1_000;
-  private static final int MAX_BOOSTS = 32;
   private static final int MAX_POINTS = 1_000;
   private static final List<String> SIGNALS =
       Stream.of(Signal.values()).map(signal -> signal.jsonName).toList();
