@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import tessera.cluster.env.HeartbeatMessage;
 import tessera.cluster.env.Message;
 import tessera.cluster.env.Network.Envelope;
@@ -57,8 +58,11 @@ final class Frames implements Target {
   }
 
   private static Object sample(Type type) {
-    if (type instanceof ParameterizedType list) {
-      return List.of(sample(list.getActualTypeArguments()[0]));
+    if (type instanceof ParameterizedType generic) {
+      Type[] of = generic.getActualTypeArguments();
+      return of.length == 1
+          ? List.of(sample(of[0]))
+          : new TreeMap<>(Map.of(sample(of[0]), sample(of[1])));
     }
     Class<?> kind = (Class<?>) type;
     Object plain = PLAIN.get(kind);

@@ -57,6 +57,9 @@ final class Gathers implements Target {
 
   @Override
   public List<byte[]> seeds() {
+    // A partition remembers what it was told, so a read's first messages differ from its later
+    // ones.
+    reads.forEach(read -> answer(read.get(), (_, message) -> message));
     List<byte[]> seeds = new ArrayList<>(Shop.utf8(searches));
     for (int read = 0; read < reads.size(); read++) {
       byte number = (byte) read;
