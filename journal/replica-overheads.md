@@ -96,6 +96,7 @@ A node reported the round as held as soon as the file was there. So the merge wa
 **A node now reports the first round once it has applied it,** and that job gives way as the copy does, unless a record comes to wait for it. Its children can fetch the file meanwhile.
 Later rounds are small, and stay as they were, since a round that takes longer than the last counts against the writes.
 `RoundsTest` shows the merge waiting, and failed before. **The effect on a real tail has not been measured,** and that these were the quiet run's threads is an inference. `replica_seconds.py` now names them.
+Two more runs of the shop's driver had the change, and one of them met rounds, with their limit cut to 1 MB. None of 6,101 checked answers was wrong, and no step held on this crowded machine.
 
 ## Why an open loop seemed dearer
 
@@ -104,6 +105,10 @@ A step at 70% of a quick minute is then at 100% of a slow one. No step held here
 
 The optimised code is not thrown away when the open loop starts: there was about one deoptimisation a second, before and after.
 A young collection took 13 to 31 ms on two cores, every 5 to 7 s. In one, two thirds was copying 38 MB. We did not find what those are, and changed nothing.
+
+## Together
+
+In step on 700,000 of the shop's listings under 20,000 updates a second, `0d9168b1` took 501 µs a search, and the tree from before this work 552. That has the day's first changes to the executor too, which are probably most of it.
 
 ## Wrong guesses
 
