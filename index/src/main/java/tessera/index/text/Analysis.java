@@ -304,16 +304,22 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
   void indexRules(TextPassage stretch, WordLimit wordLimit, Consumer<String> words) {
     Consumer<String> always = isRevised() ? wordLimit.always(words) : words;
     if (!readsRaisedMarks() || !RaisedMarks.areIn(stretch.text)) {
-      addReading(stretch, wordLimit, always, words);
+      addReading(stretch, /* mayBeCodes= */ true, wordLimit, always, words);
       return;
     }
     Set<String> texts = new HashSet<>();
+    // A footnote's number is no group of the code beside it.
+    String bare = hasSixthRules() ? RaisedMarks.read(stretch, Reading.WITHOUT_MARKS).text : "";
     for (Reading reading : Reading.values()) {
       if (reading == Reading.LIKELY || wordLimit.lasts()) {
         TextPassage read = RaisedMarks.read(stretch, reading);
         if (texts.add(read.text)) {
           addReading(
-              read, wordLimit, reading == Reading.LIKELY ? always : wordLimit.extra(words), words);
+              read,
+              read.text.equals(bare),
+              wordLimit,
+              reading == Reading.LIKELY ? always : wordLimit.extra(words),
+              words);
         }
       }
     }
@@ -323,16 +329,20 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
    * @param written takes the words as they are written, on their way to the sink
    */
   private void addReading(
-      TextPassage text, WordLimit wordLimit, Consumer<String> written, Consumer<String> sink) {
-    addSpellings(text, wordLimit, written, sink);
+      TextPassage text,
+      boolean mayBeCodes,
+      WordLimit wordLimit,
+      Consumer<String> written,
+      Consumer<String> sink) {
+    addSpellings(text, mayBeCodes, wordLimit, written, sink);
     TextPassage speltOut = text.folded(part -> Folding.withUmlautsSpeltOut(part).orElse(part));
     if (!speltOut.text.equals(text.text)) {
-      addSpellings(speltOut, wordLimit, written, sink);
+      addSpellings(speltOut, mayBeCodes, wordLimit, written, sink);
     }
     if (hasSixthRules() && !Folding.isAscii(text.text)) {
       TextPassage typable = MeasureSigns.read(JoinedWords.apart(text));
       if (!typable.text.equals(text.text)) {
-        addSpellings(typable, wordLimit, written, sink);
+        addSpellings(typable, mayBeCodes, wordLimit, written, sink);
       }
     }
     if (isExtended()) {
@@ -374,7 +384,11 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
   }
 
   private void addSpellings(
-      TextPassage text, WordLimit wordLimit, Consumer<String> written, Consumer<String> sink) {
+      TextPassage text,
+      boolean mayBeCodes,
+      WordLimit wordLimit,
+      Consumer<String> written,
+      Consumer<String> sink) {
     TextPassage folded = text.folded(this::fold);
     if (isRevised()) {
       Consumer<String> extra = wordLimit.extra(sink);
@@ -406,7 +420,9 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
             }
           });
       if (hasSixthRules()) {
-        GroupedCodes.index(folded, pieces, wordLimit, extra);
+        if (mayBeCodes) {
+          GroupedCodes.index(folded, pieces, wordLimit, extra);
+        }
       }
     } else if (isExtended()) {
       List<TextPassage> others =

@@ -32,7 +32,7 @@ class AnalysisVersionTest {
           5,
           1_666_344_228_793_386L,
           6,
-          1_665_905_443_757_636L);
+          1_665_912_209_790_226L);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
