@@ -32,6 +32,7 @@ class LargeTrailerTest {
     command.addAll(
         List.of(
             "-Xmx" + HEAP_MIB + "m",
+            "-XX:-UseParallelGC",
             "-XX:+UseSerialGC",
             "-cp",
             System.getProperty("java.class.path"),
