@@ -8,7 +8,7 @@ import tessera.index.search.plan.Matches;
 import tessera.index.search.request.SearchAfter;
 
 /**
- * A page of plain rank order, or of a literal query's {@code best_match}: the first matches of each
+ * A page of plain rank order, or of {@code best_match} where each word is one list: the first matches of each
  * tier.
  */
 public final class RankedPage {

@@ -114,8 +114,8 @@ public final class FacetCollector {
   private long total(FacetGroup group, MatchTiers matches, long bound) {
     if (!group.facets().isEmpty()) {
       order.survey(matches.all(), bound);
-    } else if (order.countNeedsSurvey(matches.exact(), bound)) {
-      order.survey(matches.exact(), bound);
+    } else if (order.countNeedsSurvey(matches.firstCounted(bound), bound)) {
+      order.survey(matches.firstCounted(bound), bound);
     }
     return matches.count(bound);
   }

@@ -52,6 +52,11 @@ public final class GradedMatches {
     return matcher.survey.leastGrade;
   }
 
+  /** Whether its plan has one list for each word, whose headline bits are all that grades need. */
+  public boolean isPlain() {
+    return clause == null && matches.plan.unions().isEmpty() && best() == Grade.IN_HEADLINE;
+  }
+
   /** Chooses how to read. Call it before each series of reads. */
   public void start() {
     Plan plan = matches.plan;

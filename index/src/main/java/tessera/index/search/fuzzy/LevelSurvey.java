@@ -89,6 +89,14 @@ final class LevelSurvey {
     read = new long[found.length];
   }
 
+  /** Whether it is one word, with one exact form. */
+  boolean isOneTerm() {
+    return words.size() == 1
+        && wholeWords.isEmpty()
+        && !words.getFirst().exact.hasUnlisted()
+        && words.getFirst().exact.forms().size() == 1;
+  }
+
   int levelCount() {
     return found.length;
   }

@@ -37,6 +37,8 @@ public final class MatchTiers {
    */
   static final int ENOUGH = 10;
 
+ private static final int MIN_COUNTED_AT_ONCE = 100;
+
   /** The matches down to the worst grade of one level. Each segment's are planned on first use. */
   private final class Tier {
     final int worst;
@@ -230,8 +232,18 @@ public final class MatchTiers {
     return count > budget ? count : count + count(also(), budget - count);
   }
 
+  /** The parts that a count with this budget reads first. */
+  public List<Matches> firstCounted(long budget) {
+    return countsAllAtOnce(budget) ? matchesOf(graded()) : exact();
+  }
+
+  /** Too few exact matches would be counted twice. One word mostly has enough, and spares guesses. */
+  private boolean countsAllAtOnce(long budget) {
+    return areAllGraded() || (budget >= MIN_COUNTED_AT_ONCE && query.words().size() > 1 && !hasPlainWords());
+  }
+
   private long countByWords(long budget) {
-    if (areAllGraded()) {
+    if (countsAllAtOnce(budget)) {
       return count(matchesOf(graded()), budget);
     }
     long count = count(exact(), budget);
@@ -434,7 +446,7 @@ public final class MatchTiers {
       return exact.part(index);
     }
     List<WordClause> words =
-        areExact && !matcher.hasAll(own) ? terms.plainWords(matcher.isRecalled()) : List.of();
+        areExact && matcher.suitsPlainWords() ? terms.plainWords() : List.of();
     GradedClause clause = words.isEmpty() ? new GradedClause(matcher, own, batch.aside()) : null;
     Requirement requirement = new Requirement(clause == null ? words : List.of(clause), List.of());
     Plan plan =

@@ -35,7 +35,10 @@ final class SegmentMatcher {
   /** Later ones are found again by each pass that needs them. */
   private static final int MAX_KNOWN = Matches.MAX_SWEPT + 2 * DocBatch.CAPACITY;
 
-  private static final int HEADER_INTS = 6;
+  /** Fewer matches are seldom those of words that all have bitmaps. */
+ private static final long DOCS_PER_DENSE_MATCH = 400;
+
+ private static final int HEADER_INTS = 6;
 
   /** Whether a listing here may have every word, and yet not exactly. */
   private enum Near {
@@ -92,7 +95,8 @@ final class SegmentMatcher {
     segmentSize = terms.live.segment().size();
     known = new GradedDocs(segmentSize, Grade.before(survey.leastGrade));
     found = new int[survey.levelCount()];
-    isKept = MatchCache.serves(terms.live.segment());
+    // One list is as quick to read as an entry.
+ isKept = MatchCache.serves(terms.live.segment()) && !survey.isOneTerm();
     if (isKept && survey.leastGrade <= EXACT) {
       recall();
     }
@@ -137,8 +141,14 @@ final class SegmentMatcher {
     }
   }
 
+  /** Whether the words' own lists may be quicker to read than what is known of the exact matches. */
+  boolean suitsPlainWords() {
+    return terms.wordCount() == 1
+        || (!hasAll(EXACT) && (!isRecalled || found[0] * DOCS_PER_DENSE_MATCH > known.frontier(EXACT)));
+  }
+
   /** Whether all those of a grade or better are known. */
-  boolean hasAll(int worst) {
+  private boolean hasAll(int worst) {
     return known.frontier(worst) == segmentSize;
   }
 

@@ -86,12 +86,12 @@ final class SegmentTerms {
    * The words' own lists, if a plan of those finds the exact matches sooner than grading does, and
    * otherwise none. One list needs no sieve, and bitmaps are read with the filters.
    */
-  List<WordClause> plainWords(boolean isRecalled) {
+  List<WordClause> plainWords() {
     if (words.size() == 1) {
       return survey.isKeystroke ? List.of() : List.of(exact(0));
     }
     List<WordClause> all = new ArrayList<>(0);
-    for (int word = 0; word < words.size() && !isRecalled; word++) {
+    for (int word = 0; word < words.size(); word++) {
       Postings list = exact(word).asWord();
       if (list == null || !list.isDense()) {
         return List.of();

@@ -1,5 +1,6 @@
 package tessera.index.search.page;
 
+import tessera.index.search.fuzzy.GradedMatches;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -77,19 +78,26 @@ public final class Collectors {
     }
   }
 
+  /** Near matches are not looked for if the exact ones fill the page. */
   private void addBestMatches(
       Window window, MatchTiers tiers, @Nullable SearchAfter after, boolean needsKeys) {
-    // Near matches are not looked for if the exact ones fill the page.
-    if (GradedPage.holdsNear(after) || tiers.areAllGraded()) {
-      new GradedPage(ranked, window, batch).collect(tiers.graded(), Grade.WHOLE, after);
+    if (GradedPage.holdsNear(after)) {
+      new GradedPage(ranked, window, batch).collect(tiers.graded(), Grade.NEAR, after);
       return;
     }
+    boolean hasNear = tiers.areAllGraded();
     if (tiers.hasPlainWords()) {
       new RankedPage(ranked, tiers.exact(), window, batch).headlineFirst(after, needsKeys);
     } else {
-      new GradedPage(ranked, window, batch).collect(tiers.gradedExact(), Grade.WHOLE, after);
+      List<GradedMatches> parts = hasNear ? tiers.graded() : tiers.gradedExact();
+      if (!parts.isEmpty() && parts.stream().allMatch(GradedMatches::isPlain)) {
+        new RankedPage(ranked, parts.stream().map(part -> part.matches).toList(), window, batch)
+            .headlineFirst(after, true);
+      } else {
+        new GradedPage(ranked, window, batch).collect(parts, Grade.WHOLE, after);
+      }
     }
-    if (window.lacking() > 0 && tiers.mayHaveNear()) {
+    if (!hasNear && window.lacking() > 0 && tiers.mayHaveNear()) {
       new GradedPage(ranked, window, batch).collect(tiers.graded(), Grade.NEAR, null);
     }
   }
