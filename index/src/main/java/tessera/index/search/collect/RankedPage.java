@@ -8,8 +8,8 @@ import tessera.index.search.plan.Matches;
 import tessera.index.search.request.SearchAfter;
 
 /**
- * A page of plain rank order, or of {@code best_match} where each word is one list: the first matches of each
- * tier.
+ * A page of plain rank order, or of {@code best_match} where each word is one list: the first
+ * matches of each tier.
  */
 public final class RankedPage {
   private final RankOrder order;

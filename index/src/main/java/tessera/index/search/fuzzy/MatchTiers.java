@@ -37,7 +37,7 @@ public final class MatchTiers {
    */
   static final int ENOUGH = 10;
 
- private static final int MIN_COUNTED_AT_ONCE = 100;
+  private static final int MIN_COUNTED_AT_ONCE = 100;
 
   /** The matches down to the worst grade of one level. Each segment's are planned on first use. */
   private final class Tier {
@@ -237,9 +237,12 @@ public final class MatchTiers {
     return countsAllAtOnce(budget) ? matchesOf(graded()) : exact();
   }
 
-  /** Too few exact matches would be counted twice. One word mostly has enough, and spares guesses. */
+  /**
+   * Too few exact matches would be counted twice. One word mostly has enough, and spares guesses.
+   */
   private boolean countsAllAtOnce(long budget) {
-    return areAllGraded() || (budget >= MIN_COUNTED_AT_ONCE && query.words().size() > 1 && !hasPlainWords());
+    return areAllGraded()
+        || (budget >= MIN_COUNTED_AT_ONCE && query.words().size() > 1 && !hasPlainWords());
   }
 
   private long countByWords(long budget) {
@@ -445,8 +448,7 @@ public final class MatchTiers {
     if (own != worstGrade && index < exact.planned) {
       return exact.part(index);
     }
-    List<WordClause> words =
-        areExact && matcher.suitsPlainWords() ? terms.plainWords() : List.of();
+    List<WordClause> words = areExact && matcher.suitsPlainWords() ? terms.plainWords() : List.of();
     GradedClause clause = words.isEmpty() ? new GradedClause(matcher, own, batch.aside()) : null;
     Requirement requirement = new Requirement(clause == null ? words : List.of(clause), List.of());
     Plan plan =

@@ -36,9 +36,9 @@ final class SegmentMatcher {
   private static final int MAX_KNOWN = Matches.MAX_SWEPT + 2 * DocBatch.CAPACITY;
 
   /** Fewer matches are seldom those of words that all have bitmaps. */
- private static final long DOCS_PER_DENSE_MATCH = 400;
+  private static final long DOCS_PER_DENSE_MATCH = 400;
 
- private static final int HEADER_INTS = 6;
+  private static final int HEADER_INTS = 6;
 
   /** Whether a listing here may have every word, and yet not exactly. */
   private enum Near {
@@ -96,7 +96,7 @@ final class SegmentMatcher {
     known = new GradedDocs(segmentSize, Grade.before(survey.leastGrade));
     found = new int[survey.levelCount()];
     // One list is as quick to read as an entry.
- isKept = MatchCache.serves(terms.live.segment()) && !survey.isOneTerm();
+    isKept = MatchCache.serves(terms.live.segment()) && !survey.isOneTerm();
     if (isKept && survey.leastGrade <= EXACT) {
       recall();
     }
@@ -141,10 +141,13 @@ final class SegmentMatcher {
     }
   }
 
-  /** Whether the words' own lists may be quicker to read than what is known of the exact matches. */
+  /**
+   * Whether the words' own lists may be quicker to read than what is known of the exact matches.
+   */
   boolean suitsPlainWords() {
     return terms.wordCount() == 1
-        || (!hasAll(EXACT) && (!isRecalled || found[0] * DOCS_PER_DENSE_MATCH > known.frontier(EXACT)));
+        || (!hasAll(EXACT)
+            && (!isRecalled || found[0] * DOCS_PER_DENSE_MATCH > known.frontier(EXACT)));
   }
 
   /** Whether all those of a grade or better are known. */

@@ -1,6 +1,5 @@
 package tessera.index.search.page;
 
-import tessera.index.search.fuzzy.GradedMatches;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +11,7 @@ import tessera.index.search.collect.RankedPage;
 import tessera.index.search.collect.Window;
 import tessera.index.search.fuzzy.AlsoMatches;
 import tessera.index.search.fuzzy.Grade;
+import tessera.index.search.fuzzy.GradedMatches;
 import tessera.index.search.fuzzy.MatchTiers;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.Order;
