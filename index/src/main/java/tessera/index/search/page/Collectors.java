@@ -97,7 +97,7 @@ public final class Collectors {
         new GradedPage(ranked, window, batch).collect(parts, Grade.WHOLE, after);
       }
     }
-    if (!hasNear && window.lacking() > 0 && tiers.mayHaveNear()) {
+    if (!hasNear && window.lacking() > 0 && tiers.mayHaveNear() && !tiers.graded().isEmpty()) {
       new GradedPage(ranked, window, batch).collect(tiers.graded(), Grade.NEAR, null);
     }
   }
