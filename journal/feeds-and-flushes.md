@@ -107,6 +107,16 @@ Three alternating runs of `capacity --listings 4000000 --primary-cores 6 --phase
 | Top rate, thousands a second | 152, 155, 172 | 56, 85, 145 |
 | Acknowledgement just after the load, p99 in ms | 73, 243, 82 | over 1% refused, 159, 311 |
 
+On a quiet host, this build then took turns with itself less the changes above, with `--listings 3000000 --age 9s --warm-up 3s --duration 10s`:
+
+| | without them | with them |
+| --- | --- | --- |
+| Top rate, thousands a second | 171, 170, 164 | **176, 184, 222** |
+| Acknowledgement from 6 s to 9 s after the load, p99 in ms | 121, 89, 76 | 74, 72, **133** |
+| First load, thousands a second | 110, 120, 119 | 113, 111, 115 |
+
+So the top rate's median rose by 8%. The p99 after a load is better in two runs and worse in one, so the syncs are not its only cause. The standby is then using all of its cores. Each whole run took about 7 s longer, and we did not find out in which step.
+
 ## What is left
 
 - No feed was run for ten minutes, with a disk for each node, or behind a capped link.
