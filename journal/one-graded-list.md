@@ -85,7 +85,7 @@ A count reads the first range at every grade, and a page reads the rest for the 
 | **All,** beside the commit before them | **1.11** | **1.02** |
 | For new texts; seen texts in other requests; repeated requests | 1.07; 1.10; 1.19 | 1.02; 1.02; too few |
 
-No answer differed in some 500,000, but for nine with numbers in their text. The five that we looked at differed in the cursor's fingerprint, between builds on either side of a change to the analysis of numbers.
+No answer differed in some 500,000, but for nine with numbers in their text. Those builds lay on either side of a change to the analysis of numbers, which moved the cursors' fingerprints. With one analysis, none of 3,000 such searches differed.
 
 ### What it costs other searches
 
@@ -98,7 +98,7 @@ Now a large count of several words decides on typos first, and a page whose word
 | One word with typos; the same by price | 128; 464 | 150; 507 |
 | Several words with typos; by rank; counting all | 321; 319; 587 | 332; 311; 575 |
 
-We did not find why literal searches lose, since their path hardly changed. Fewer of the other searches now share its code.
+A further run gave 292 against 271 for literal searches. We did not find why they lose, since their path hardly changed. Fewer of the other searches now share its code.
 
 ## Tried and dropped
 
