@@ -128,3 +128,5 @@ None of them, nor all, closes the gap to 2.5 times. The spike itself is at 2.1 i
 ## Tests
 
 `GradedDocsTest` compares the list with a bound for each doc. `KeptMatchesTest` now also repeats scored searches under filters and `distinct`. The oracle's tests of searches were run once more with every segment kept.
+
+`ExportEndingsTest` slowed an export's planning with 400 conditions in its filter, which the census no longer reads. They are now in its scope, which it does read. The test's limits are as they were.

@@ -84,8 +84,8 @@ class ExportEndingsTest extends ServerFixture {
           }
         };
     String lacking = String.join(",", Collections.nCopies(400, "{\"title\":{\"exists\":false}}"));
-    // Whether typos count is decided while planning, by counting matches.
-    String slow = "{\"q\":\"kettle\",\"typos\":true,\"filter\":{\"$or\":[" + lacking + "]}}";
+    // Whether typos count is decided while planning, by counting the matches in the scope.
+    String slow = "{\"q\":\"kettle\",\"typos\":true,\"scope\":{\"$or\":[" + lacking + "]}}";
     try (Wire _ = connect().send(Wire.request("POST /v1/export", slow))) {
       await("it to be well into its planning", () -> checks.get() > 20);
       try (Wire other = connect().send(WHOLE)) {
