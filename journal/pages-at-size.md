@@ -83,7 +83,7 @@ Lists of headlines alone would serve only the window's search past the count. By
 
 ## Phrases
 
-**This is not mended.** At 4M, a page whose last two words are quoted takes 58 ms when it is new, and 5 when it was seen. `"table wood"` took 0.8 s, and `"the and"` 13 s. A candidate costs some 4 µs:
+**This is not mended,** though [a sieve](phrase-sieve.md) has since made it up to 2.7 times as fast. At 4M, a page whose last two words are quoted takes 58 ms when it is new, and 5 when it was seen. `"table wood"` took 0.8 s, and `"the and"` 13 s. A candidate costs some 4 µs:
 three fifths to scan its text, a quarter to unpack it, and a tenth to fetch it. So a quicker scan gains two times at most. Testing the second letter before anything else gained 1.18 times, in step. Only an index of neighbours would do more.
 [Lists of them](unreleased/phrase-and-field-lists.md) cost each put 70% more. A filter of each listing's neighbours would be cheaper, but a phrase matches across plurals, hyphens and joined words, so it could hold only the letters on either side of a seam. We put that at six times for 96 bytes a listing, and did not try it.
 

@@ -68,6 +68,12 @@ public final class PhraseMatcher {
     return Ascii.isShownAsItIs(text) && byOutlines(List.of(text)) == CERTAIN;
   }
 
+  /** Null unless one outline stands for the phrase, and a guess is not enough. */
+  @Nullable PhraseSieve sieve(Presence least) {
+    PhraseOutline only = spellings.size() == 1 ? spellings.getFirst().outline : null;
+    return only == null || least.compareTo(LIKELY) < 0 ? null : only.sieve();
+  }
+
   /** See {@link PhraseOutline#in}. */
   private @Nullable Presence byOutlines(List<String> texts) {
     Presence found = ABSENT;

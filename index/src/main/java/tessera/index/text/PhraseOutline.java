@@ -94,6 +94,10 @@ final class PhraseOutline {
     return kept.toString();
   }
 
+  PhraseSieve sieve() {
+    return new PhraseSieve(Arrays.stream(spellings).map(List::of).toList());
+  }
+
   /** {@code CERTAIN}, or {@code ABSENT} if it is there by a guess at most, or null for neither. */
   @Nullable Presence in(String text) {
     Presence found = Presence.ABSENT;

@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  *     first is the word itself.
  * @param check null if the words suffice
  * @param guessedAt the query, if its words may also be joined or split
+ * @param sieve what it rules out fails the check
  */
 public record TextPattern(
     Analysis analysis,
     List<List<List<String>>> words,
     @Nullable Predicate<List<Value>> check,
-    @Nullable ParsedQuery guessedAt) {
+    @Nullable ParsedQuery guessedAt,
+    @Nullable PhraseSieve sieve) {
   private static final Pattern NO_SPACE = Pattern.compile("(?U)\\S++");
 
   /** One word, which any text has. */
@@ -39,7 +41,7 @@ public record TextPattern(
 
   public TextPattern(
       Analysis analysis, List<List<List<String>>> words, @Nullable Predicate<List<Value>> check) {
-    this(analysis, words, check, null);
+    this(analysis, words, check, null, null);
   }
 
   /** One value of a field. */
@@ -71,7 +73,7 @@ public record TextPattern(
   /** The same, and also with any two joined or any one split. */
   public static TextPattern ofGuessedWords(String text, Analysis analysis) {
     ParsedQuery query = everyWordOf(text, analysis);
-    return new TextPattern(analysis, spellingsOf(query), null, query);
+    return new TextPattern(analysis, spellingsOf(query), null, query, null);
   }
 
   /** Every word, without a guess. */
@@ -97,7 +99,9 @@ public record TextPattern(
     return new TextPattern(
         analysis,
         spellingsOf(analysis.parse(wanted.shownBy(analysis), false)),
-        inAny(value -> phrase.isIn(value.text, least, reading)));
+        inAny(value -> phrase.isIn(value.text, least, reading)),
+        null,
+        phrase.sieve(least));
   }
 
   /**
@@ -134,7 +138,8 @@ public record TextPattern(
           return wanted.stream().allMatch(word -> own.find() && own.group().equals(word))
               && !own.find();
         };
-    return new TextPattern(analysis, words, inAny(isIt).negate().and(this::passesCheck), guessedAt);
+    return new TextPattern(
+        analysis, words, inAny(isIt).negate().and(this::passesCheck), guessedAt, sieve);
   }
 
   /** Whether a text may have it whatever words that is indexed by. */
@@ -154,7 +159,7 @@ public record TextPattern(
                     .anyMatch(letters -> wanted.stream().anyMatch(letters::contains));
     ParsedQuery query = analysis.parse(shown, false);
     return new TextPattern(
-        analysis, spellingsOf(query), inAny(hasAsPart).or(phrase::passesCheck), query);
+        analysis, spellingsOf(query), inAny(hasAsPart).or(phrase::passesCheck), query, null);
   }
 
   /** The {@link #words} with any joins and splits, which are too many for a batch to keep. */

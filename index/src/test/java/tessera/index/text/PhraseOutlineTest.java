@@ -1,12 +1,15 @@
 package tessera.index.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
+import tools.jackson.core.io.JsonStringEncoder;
 
 class PhraseOutlineTest {
   private static final int ROUNDS = Integer.getInteger("rounds", 20_000);
@@ -64,6 +67,77 @@ class PhraseOutlineTest {
       }
     }
     assertThat(found).isBetween(ROUNDS / 10, ROUNDS * 9 / 10);
+  }
+
+  @Test
+  void theSieveRulesOutNoTextInWhichTheTokensFindIt() {
+    int found = 0;
+    int ruledOut = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      Analysis analysis = new Analysis(1 + random.nextInt(Analysis.VERSION), List.of());
+      List<String> words = new ArrayList<>();
+      for (int left = 1 + random.nextInt(5); left > 0; left--) {
+        words.add(anyOf(anyOf(WORDS)));
+      }
+      String phrase = join(words, 8);
+      words.replaceAll(word -> random.nextInt(3) == 0 ? anyOf(groupOf(word)) : word);
+      words.replaceAll(word -> random.nextInt(8) == 0 ? disguised(word) : word);
+      words.add(random.nextInt(words.size() + 1), anyOf(anyOf(WORDS)));
+      // It starts anywhere in a vector, and its words may be vectors apart.
+      String text =
+          " ".repeat(random.nextInt(70))
+              + join(words, 5).replace("  ", " ".repeat(1 + random.nextInt(150)));
+      boolean isThere =
+          new PhraseMatcher(analysis.shown(phrase))
+                  .in(analysis.shown(text))
+                  .compareTo(Presence.LIKELY)
+              >= 0;
+      PhraseSieve sieve = TextPattern.ofPhrase(phrase, Presence.LIKELY, analysis.version()).sieve();
+      if (sieve != null) {
+        boolean passes = sieve.mayBeIn(jsonOf(text));
+        assertThat(passes || !isThere).as("%s in %s, %s", phrase, text, analysis).isTrue();
+        found += isThere ? 1 : 0;
+        ruledOut += passes ? 0 : 1;
+      }
+    }
+    assertThat(found).isGreaterThan(ROUNDS / 10);
+    assertThat(ruledOut).isGreaterThan(ROUNDS / 10);
+  }
+
+  @Test
+  void theSieveRulesOutOnlyPlainTexts() {
+    PhraseSieve sieve =
+        Objects.requireNonNull(new PhraseMatcher("fine oak").sieve(Presence.LIKELY));
+    assertThat(List.of("Oak, fine", "fine & dark oak", "fine", ""))
+        .noneMatch(text -> sieve.mayBeIn(jsonOf(text)));
+    assertThat(List.of("FINE-Oaks", "ﬁne oak", "f&#105;ne oak", "fine <b>oak", "fine\noak"))
+        .allMatch(text -> sieve.mayBeIn(jsonOf(text)));
+    assertThat(new PhraseMatcher("fine oak").sieve(Presence.GUESSED)).isNull();
+  }
+
+  /** With other bytes on both sides. */
+  private static BytesRef jsonOf(String text) {
+    StringBuilder escaped = new StringBuilder();
+    JsonStringEncoder.getInstance().quoteAsString(text, escaped);
+    String json = "\"" + escaped + '"';
+    byte[] bytes = ("é" + json + "oak<".repeat(PhraseSieve.SLACK_BYTES / 4)).getBytes(UTF_8);
+    return new BytesRef(bytes, 2, json.getBytes(UTF_8).length);
+  }
+
+  private String disguised(String word) {
+    int at = random.nextInt(word.length());
+    char own = word.charAt(at);
+    String other =
+        anyOf(
+            List.of(
+                "&#" + (int) own + ";",
+                "<i>" + own + "</i>",
+                own + "\u0301",
+                own + "&shy;",
+                own + "-",
+                String.valueOf(Character.toUpperCase(own)),
+                String.valueOf(own < 0x7F ? (char) (own + 0xFEE0) : own)));
+    return word.substring(0, at) + other + word.substring(at + 1);
   }
 
   @Test

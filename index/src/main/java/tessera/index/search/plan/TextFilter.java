@@ -8,6 +8,7 @@ import tessera.index.listing.StoredText;
 import tessera.index.postings.Postings;
 import tessera.index.search.request.Condition;
 import tessera.index.terms.Term;
+import tessera.index.text.PhraseSieve;
 import tessera.index.text.TextPattern;
 
 /**
@@ -84,7 +85,12 @@ final class TextFilter implements DocFilter {
 
   private boolean holdsFor(BytesRef stored) {
     StoredText text = segment.batch().text().stored;
-    List<TextPattern.Value> values = condition.valuesOf(field -> text.of(stored, field));
+    BytesRef json = text.read(stored, condition.fields());
+    PhraseSieve sieve = condition.pattern().sieve();
+    if (sieve != null && !sieve.mayBeIn(json)) {
+      return false;
+    }
+    List<TextPattern.Value> values = condition.valuesOf(text::of);
     return condition.listsSuffice()
         ? condition.pattern().passesCheck(values)
         : condition.pattern().isIn(values);
