@@ -259,6 +259,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Trying to break the fixes of the losses](testing-the-fixes-of-losses.md)
 - [Testing the health policy](testing-the-health-policy.md)
 - [Testing the feed of changes](testing-the-feed.md)
+- [Trying to break guarded writes, own ranking, the new words and the clients](testing-the-shop-features.md)
 - [Trying to make the executor answer wrongly](testing-the-executor.md)
 
 ## Reports of runs

@@ -259,7 +259,10 @@ public final class CertainWords {
 
   private Set<String> stemsOf(String text, @Nullable Language language) {
     Set<String> stems = new HashSet<>();
-    if (language != null && analysis.isRevised()) {
+    if (language == Language.ARABIC) {
+      // Its stemmer takes letters off a word's start, and so makes "plain" of "pillow".
+      return stems;
+    } else if (language != null && analysis.isRevised()) {
       Stems.ofWholeWords(
           String.join(" ", Tokens.wholeWordsOf(text)), language, analysis, stems::add);
     } else if (language != null) {

@@ -15,7 +15,8 @@ class FieldLanguagesTest extends ShopFixture {
   Schema schema() {
     return Schema.listings()
         .with(
-            json("'de':{'type':'text','language':'de'},'nl':{'type':'text','language':'nl'},"
+            json("'ar':{'type':'text','language':'ar'},"
+                    + "'de':{'type':'text','language':'de'},'nl':{'type':'text','language':'nl'},"
                     + "'fr':{'type':'text','language':'fr'},'da':{'type':'text','language':'da'}")
                 .toString());
   }
@@ -109,6 +110,10 @@ class FieldLanguagesTest extends ShopFixture {
     "title, Filter 04E121113F, 04E 121 113 F, true",
     "title, Rice 2٫5 kg, 2.5kg, true",
     "title, ألعاب, عاب, false",
+    "ar, وسادة, سادة, false",
+    "ar, سادة, وسادة, false",
+    "ar, ألوان, وان, false",
+    "ar, وسادة قطن, وسادة, true",
     "nl, Bureaustoel, stoel, false",
     "title, Price 1 250 000, 1250000, true",
     "title, Filter 13 32 7 788 123, 13 32 7 788 123, true",
