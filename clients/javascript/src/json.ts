@@ -28,6 +28,8 @@ export function decode<T>(text: string): T {
 
 /** NaN would be sent as null, which removes a field, and a Set or a Map as an empty object. */
 function requireSendable(name: string, value: unknown): unknown {
+  // A model's Float32Array would be sent as an object too.
+  if (ArrayBuffer.isView(value) && "length" in value) return Array.from(value as Float32Array);
   if (value instanceof Set || value instanceof Map) throw new TypeError(`"${name}" must be an array or a plain object`);
   const number = value instanceof Date ? value.getTime() : value;
   if (typeof number === "number" && !Number.isFinite(number)) {

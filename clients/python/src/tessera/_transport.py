@@ -43,6 +43,8 @@ def _plain(value: object) -> object:
         return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
+    if hasattr(value, "tolist"):  # An array, a tensor or a number of numpy's, as models give them.
+        return value.tolist()
     raise TypeError(f"a {type(value).__name__} cannot be sent as JSON")
 
 

@@ -25,6 +25,23 @@ import tools.jackson.databind.JsonNode;
 /** A newcomer's first commands, as they are written but for the ports. */
 @Timeout(600)
 class TutorialIT {
+  /** Models give arrays of floats, which neither language's JSON takes for lists. */
+  private static final Map<String, String> SENDING_FLOATS =
+      Map.of(
+          "python",
+          """
+
+              import array
+              shop.put({"id": "v", "look": array.array("f", [0.5, -0.25])})
+              print(*shop.get("v")["look"])
+          """,
+          "js",
+          """
+
+          await shop.put({ id: "v", look: new Float32Array([0.5, -0.25]) });
+          console.log(...(await shop.get("v")).look);
+          """);
+
   private static final Path HOME = Release.THIS.home();
   private static final Pattern BLOCK = Pattern.compile("(?s)```(\\w+)\n(.*?)\n```");
   private static final Pattern PORT = Pattern.compile("\\b740(\\d)\\b");
@@ -67,14 +84,16 @@ class TutorialIT {
             InBothLayouts.search(node, InBothLayouts.FRESH);
           }
         }
-        String program = Manual.block("client.md", "Python and JavaScript", language.getKey());
+        String program =
+            Manual.block("client.md", "Python and JavaScript", language.getKey())
+                + SENDING_FLOATS.get(language.getKey());
         Process run =
             clients
                 .command(language.getValue(), program.replace("localhost:7400", address))
                 .redirectErrorStream(true)
                 .start();
         assertThat(run.inputReader(UTF_8).lines())
-            .containsExactly("KT-100 KT-104", "cast iron", "precondition_failed 2");
+            .containsExactly("KT-100 KT-104", "cast iron", "precondition_failed 2", "0.5 -0.25");
         assertThat(run.waitFor()).isZero();
       }
     }

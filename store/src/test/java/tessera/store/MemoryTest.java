@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +32,8 @@ import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.Segment;
 import tessera.index.segment.SegmentAccess;
+import tessera.index.vector.Codebook;
+import tessera.index.vector.KMeans;
 import tessera.store.config.ConfigChange;
 import tessera.store.memory.MemoryUse;
 import tessera.store.read.Snapshot;
@@ -172,6 +175,26 @@ class MemoryTest {
       rig.logMerges();
     }
     assertThat(rig.store.storage().segments()).allMatch(StorageReport.Segment::loaded);
+  }
+
+  @Test
+  void aCodebookIsInTheBudgetForAsLongAsItIsHeld() {
+    int dimensions = 4_096;
+    SplittableRandom random = new SplittableRandom(1);
+    List<byte[]> sample = Stream.generate(() -> new byte[dimensions]).limit(100).toList();
+    sample.forEach(code -> code[random.nextInt(dimensions)] = Byte.MAX_VALUE);
+    Codebook codebook = KMeans.train(sample, 50);
+    assertThat(codebook.offHeapBytes()).isGreaterThan((long) dimensions * codebook.cellCount());
+
+    String field = "{\"look\":{\"type\":\"vector\",\"dimensions\":%d}}".formatted(dimensions);
+    rig.writer.reconfigure(new ConfigChange.AddFields(field), _ -> {});
+    rig.writer.reconfigure(new ConfigChange.SetCodebook("look", codebook.text()), _ -> {});
+    rig.loop.pass(A_FEW_REVIEWS);
+    assertThat(use().tables()).isEqualTo(ample.tables() + codebook.offHeapBytes());
+
+    rig.writer.reconfigure(new ConfigChange.CancelFields(), _ -> {});
+    rig.rest();
+    assertThat(use().tables()).isLessThanOrEqualTo(ample.tables());
   }
 
   private void mergeWithoutReclaiming() {

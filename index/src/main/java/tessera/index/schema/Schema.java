@@ -160,6 +160,10 @@ public final class Schema {
     return codebooks.get(field.name());
   }
 
+  public Collection<Codebook> codebooks() {
+    return codebooks.values();
+  }
+
   public Optional<Field> field(String name) {
     return Optional.ofNullable(byName.get(name));
   }

@@ -140,10 +140,10 @@ public final class CellLists {
     return bytes.byteAt(offsetOf(row)) + bytes.byteAt(offsetOf(row + 1) - 1);
   }
 
-  /** See {@link CellOrder#estimate}. */
-  public long estimate(CellOrder order, int row, int cell) {
-    bytes.require(offsetOf(row), signBytes);
-    return order.estimate(bytes.memory(), offsetOf(row), cell);
+  /** Puts the sign codes of so many rows into a group, from a place on. */
+  public void copySigns(int row, int count, Estimates into, int place) {
+    bytes.require(offsetOf(row), (long) count * signBytes);
+    into.load(place, bytes.memory(), offsetOf(row), count);
   }
 
   BytesRef signs(int row) {

@@ -21,7 +21,7 @@ public final class CellOrder {
 
   private final Codebook codebook;
   private final QueryVector query;
-  private final SignCodes.Query signs;
+  private final Estimates estimates;
   private final long[] groups;
 
   // By cell, for the rings that are open. A level is held plus one.
@@ -37,7 +37,7 @@ public final class CellOrder {
   public CellOrder(Codebook codebook, QueryVector query) {
     this.codebook = codebook;
     this.query = query;
-    signs = codebook.signs.new Query(query.code());
+    estimates = codebook.signs.estimatesOf(query.code());
     groups = new long[codebook.groups.size()];
     Arrays.setAll(groups, group -> codebook.groups.key(query, group));
     Arrays.sort(groups);
@@ -69,7 +69,19 @@ public final class CellOrder {
 
   /** Grows with the cosine of the entry that has this sign code, in a cell that is open. */
   public long estimate(MemorySegment memory, long offset, int cell) {
-    return signs.estimate(memory, offset, closeness[cell]);
+    estimates.load(0, memory, offset, 1);
+    estimates.compare(1);
+    return estimates.get(0, closeness[cell]);
+  }
+
+  /** For many entries at a time. */
+  public Estimates estimates() {
+    return estimates;
+  }
+
+  /** That of the query to a cell that is open. */
+  public int closenessOf(int cell) {
+    return closeness[cell];
   }
 
   /** Returns the next ring's cells. */

@@ -32,6 +32,10 @@ final class Centroids {
     return scales.length;
   }
 
+  long offHeapBytes() {
+    return codes.byteSize();
+  }
+
   byte[] code(int index) {
     return codes.asSlice(offsetOf(index), dimensions).toArray(ValueLayout.JAVA_BYTE);
   }

@@ -95,6 +95,11 @@ public final class Codebook {
     return cells.size();
   }
 
+  /** What its centroids take outside the heap. */
+  public long offHeapBytes() {
+    return groups.offHeapBytes() + cells.offHeapBytes();
+  }
+
   /** The two cells of a code, for {@link #cellIn}. */
   public int cellsOf(byte[] code) {
     QueryVector vector = new QueryVector(code);

@@ -1,10 +1,8 @@
 package tessera.index.vector;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Random;
-import tessera.index.io.CheckedBytes;
 
 /**
  * A bit for each dimension of what a cell's centroid leaves of a vector, after a fixed rotation
@@ -19,10 +17,7 @@ import tessera.index.io.CheckedBytes;
 final class SignCodes {
   private static final int ROUNDS = 2;
 
-  /** A query's dimensions are cut to so many bits. */
-  private static final int PLANES = 4;
-
-  /** The best step for those, in deviations of a normal distribution. */
+  /** The best step for a query's four bits, in deviations of a normal distribution. */
   private static final double STEP = 0.353;
 
   /** The dimensions, filled up to whole words. */
@@ -80,39 +75,14 @@ final class SignCodes {
   }
 
   /** A query, as it is compared with sign codes. */
-  final class Query {
-    /** For each word, its dimensions' bits from the lowest to the sign. */
-    private final long[] planes = new long[PLANES * width / Long.SIZE];
-
-    private int sum;
-
-    Query(byte[] code) {
-      float[] vector = rotated(code);
-      double scale = 1 / step();
-      for (int i = 0; i < width; i++) {
-        int steps = Math.clamp(Math.round(vector[i] * scale), -8, 7);
-        sum += steps;
-        for (int plane = 0; plane < PLANES; plane++) {
-          planes[i / Long.SIZE * PLANES + plane] |= (long) ((steps >> plane) & 1) << i;
-        }
-      }
+  Estimates estimatesOf(byte[] code) {
+    float[] vector = rotated(code);
+    double scale = 1 / step();
+    int[] steps = new int[width];
+    for (int i = 0; i < width; i++) {
+      steps[i] = Math.clamp(Math.round(vector[i] * scale), -8, 7);
     }
-
-    /** Grows with the cosine, given the query's closeness to the sign code's cell. */
-    long estimate(MemorySegment memory, long offset, int closeness) {
-      int product = 0;
-      long at = offset;
-      for (int i = 0; i < planes.length; i += PLANES, at += Long.BYTES) {
-        long signs = memory.get(CheckedBytes.U64, at);
-        product +=
-            Long.bitCount(signs & planes[i])
-                + 2 * Long.bitCount(signs & planes[i + 1])
-                + 4 * Long.bitCount(signs & planes[i + 2])
-                - 8 * Long.bitCount(signs & planes[i + 3]);
-      }
-      long factors = memory.get(CheckedBytes.U64, at);
-      return (long) closeness * (int) factors + (factors >> Integer.SIZE) * (2 * product - sum);
-    }
+    return new Estimates(steps);
   }
 
   private double step() {

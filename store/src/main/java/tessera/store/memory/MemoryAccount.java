@@ -26,6 +26,11 @@ public final class MemoryAccount {
     return new CountedArena(arena, own::add);
   }
 
+  /** For memory that no arena of the store gives. One thread calls it. */
+  void set(long nowBytes) {
+    add(nowBytes - bytes());
+  }
+
   private void add(long moreBytes) {
     for (MemoryAccount account = this; account != null; account = account.parent) {
       account.bytes.addAndGet(moreBytes);

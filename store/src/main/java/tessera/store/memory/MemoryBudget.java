@@ -45,6 +45,7 @@ public final class MemoryBudget {
   public final MemoryAccount held = new MemoryAccount(null);
   final MemoryAccount tables = new MemoryAccount(held);
   public final MemoryAccount sharedTables = new MemoryAccount(tables);
+  private final MemoryAccount codebooks = new MemoryAccount(sharedTables);
   public final MemoryAccount merges = new MemoryAccount(held);
   final GracePeriods visits = new GracePeriods();
   public final BlockCache blocks = new BlockCache(this::blockCacheLimit);
@@ -117,6 +118,11 @@ public final class MemoryBudget {
   /** For a table about the whole index. The collector frees it. */
   public Arena newSharedArena() {
     return sharedTables.count(Arena.ofAuto());
+  }
+
+  /** Takes the size of all that are held now, which count as tables. On the loop. */
+  public void countCodebooks(long bytes) {
+    codebooks.set(bytes);
   }
 
   /** Whether memory may soon be wanted back before its file is closed. */

@@ -7,7 +7,7 @@ import java.util.Map;
  * What takes a store's memory outside the heap, in bytes.
  *
  * @param segments the loaded copies of what is searched
- * @param tables what searches have derived from segments, and the words for typos
+ * @param tables what searches have derived from segments, the words for typos, and codebooks
  * @param journals deletes and patches
  * @param merges their scratch space
  * @param oldSnapshots the first three, for the files that the newest snapshot does not use

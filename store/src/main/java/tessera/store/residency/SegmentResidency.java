@@ -5,9 +5,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.Paging.OnDisk;
 import tessera.index.schema.Schema;
+import tessera.index.vector.Codebook;
 import tessera.store.context.StoreContext;
 import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
@@ -23,6 +25,7 @@ import tessera.store.read.SnapshotRegistry;
 public final class SegmentResidency {
   private final StoreContext context;
   private final ManifestLog manifestLog;
+  private final SnapshotRegistry kept;
   private final MemoryBudget budget;
   private final SegmentLoader loader;
   private final SegmentUnloader unloader;
@@ -31,6 +34,7 @@ public final class SegmentResidency {
   public SegmentResidency(StoreContext context, ManifestLog manifestLog, SnapshotRegistry kept) {
     this.context = context;
     this.manifestLog = manifestLog;
+    this.kept = kept;
     this.budget = context.directory().memoryBudget();
     this.loader = new SegmentLoader(context);
     this.unloader = new SegmentUnloader(context, kept);
@@ -38,6 +42,7 @@ public final class SegmentResidency {
 
   /** Call it a few times a second. */
   public void review() {
+    budget.countCodebooks(codebookBytes());
     Manifest manifest = manifestLog.committed();
     List<SegmentEdition> segments =
         manifest.allSegments().stream().map(SegmentEdition::inUse).toList();
@@ -79,6 +84,19 @@ public final class SegmentResidency {
 
   public void stop() {
     loader.stop();
+  }
+
+  /** The oldest snapshot has what a change has replaced, for as long as any snapshot has it. */
+  private long codebookBytes() {
+    return Stream.concat(
+            kept.oldest().stream(), Stream.of(manifestLog.committed(), manifestLog.staged()))
+        .filter(Manifest::isReadable)
+        .flatMap(manifest -> Stream.of(manifest.schema(), manifest.nextSchema()))
+        .filter(Objects::nonNull)
+        .flatMap(schema -> schema.codebooks().stream())
+        .distinct()
+        .mapToLong(Codebook::offHeapBytes)
+        .sum();
   }
 
   /** These are loaded ahead, or a new field would leave every node with nothing loaded at once. */

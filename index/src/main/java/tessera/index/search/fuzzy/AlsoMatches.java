@@ -3,18 +3,17 @@ package tessera.index.search.fuzzy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import tessera.index.SearchContext;
 import tessera.index.search.plan.Clause;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
+import tessera.index.search.plan.FoundIds;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
 import tessera.index.search.plan.Requirement;
 import tessera.index.search.request.Also;
 import tessera.index.search.request.Query;
-import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
@@ -29,31 +28,22 @@ public final class AlsoMatches {
   private final IndexView view;
   private final DocBatch batch;
   private final SearchContext context;
-
-  /** For each segment, ascending. */
-  private final int[][] docs;
+  private final FoundIds found;
 
   AlsoMatches(IndexView view, Also also, DocBatch batch, SearchContext context) {
     this.view = view;
     this.batch = batch;
     this.context = context;
-    IdFinder finder = new IdFinder(view.segments(), also.ids().arrays());
-    List<IntStream.Builder> found = view.segments().stream().map(_ -> IntStream.builder()).toList();
-    for (int i = 0; i < also.points().size(); i++) {
-      if (finder.segment(i) != IdFinder.NOWHERE) {
-        found.get(finder.segment(i)).add(finder.doc(i));
-      }
-    }
-    docs = found.stream().map(own -> own.build().sorted().toArray()).toArray(int[][]::new);
+    found = new FoundIds(view.segments(), also.ids());
+    batch.foundIds = found;
   }
 
   /** Those that pass a query's filters, and are not among its matches by words. */
   List<Matches> beyond(List<Matches> byWords, Query query) {
     List<Matches> parts = new ArrayList<>();
-    for (int index = 0; index < docs.length; index++) {
+    for (LiveSegment live : view.segments()) {
       context.check();
-      LiveSegment live = view.segments().get(index);
-      int[] left = docs[index].clone();
+      int[] left = found.docsIn(live).clone();
       int count = left.length;
       for (Matches part : byWords) {
         if (count > 0 && part.segment().equals(live.segment())) {

@@ -2,7 +2,6 @@ package tessera.index.search.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import tessera.index.SearchContext;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.columns.NumericColumn;
@@ -10,7 +9,6 @@ import tessera.index.postings.Postings;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.search.request.Condition;
-import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 
@@ -35,13 +33,11 @@ record ConditionFilters(
 
   /** The live docs that have the ids. */
   Clause.Chosen find(Condition.Ids condition) {
-    IdFinder finder = new IdFinder(List.of(live), condition.arrays());
-    return new Clause.Chosen(
-        IntStream.range(0, condition.valueCount())
-            .filter(i -> finder.segment(i) != IdFinder.NOWHERE)
-            .map(finder::doc)
-            .sorted()
-            .toArray());
+    FoundIds found = batch.foundIds;
+    if (found == null || !found.knows(condition, live)) {
+      found = new FoundIds(List.of(live), condition);
+    }
+    return new Clause.Chosen(found.docsIn(live));
   }
 
   /** False if no value of the column is in the ranges. */

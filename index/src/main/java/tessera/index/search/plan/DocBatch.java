@@ -29,6 +29,9 @@ public final class DocBatch {
   public final int[] docs = new int[CAPACITY];
   public int count;
 
+  /** Those that the running search names in its {@code also}. */
+  public @Nullable FoundIds foundIds;
+
   /** For use within one step. */
   final int[] spare = new int[CAPACITY + 1];
 
@@ -61,6 +64,7 @@ public final class DocBatch {
       result = work.get();
     } finally {
       keepings = null;
+      foundIds = null;
     }
     own.forEach(Runnable::run);
     return result;

@@ -45,8 +45,12 @@ final class BestEntries {
     places = new long[most];
   }
 
+  boolean mayTake(long estimate) {
+    return estimate >= floor;
+  }
+
   void offer(long estimate, int segment, int doc) {
-    if (estimate >= floor) {
+    if (mayTake(estimate)) {
       insert(estimate, ((long) segment << Integer.SIZE) | doc);
     }
   }

@@ -4,26 +4,28 @@ import java.util.List;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.vector.CellLists;
 import tessera.index.vector.CellOrder;
+import tessera.index.vector.Estimates;
 
 /**
  * Estimates entries and offers them to the best. It takes a group at a time, from any cells and
  * segments, so that the cache misses for their rows and sign codes overlap.
  */
 final class Estimator {
-  private static final int GROUP = 64;
+  static final int SKIPPED = -1;
 
   private final List<CellLists> lists;
   private final CellOrder order;
+  private final Estimates estimates;
   private final BestEntries best;
 
-  private final int[] segments = new int[GROUP];
-  private final int[] docs = new int[GROUP];
-  private final int[] cells = new int[GROUP];
+  private final int[] segments;
+  private final int[] docs;
+  private final int[] cells;
 
   /** While it is unknown, the complement of which of its doc's entries it is. */
-  private final int[] rows = new int[GROUP];
+  private final int[] rows;
 
-  private final CellLists[] listsOf = new CellLists[GROUP];
+  private final CellLists[] listsOf;
   private int count;
   private boolean lacksRows;
 
@@ -31,6 +33,12 @@ final class Estimator {
     this.lists = lists;
     this.order = order;
     this.best = best;
+    estimates = order.estimates();
+    segments = new int[estimates.capacity()];
+    docs = new int[segments.length];
+    cells = new int[segments.length];
+    rows = new int[segments.length];
+    listsOf = new CellLists[segments.length];
   }
 
   void addEntry(int segment, int doc, int cell, int entry) {
@@ -38,9 +46,24 @@ final class Estimator {
     addRow(segment, doc, cell, ~entry);
   }
 
-  /** For a row among neighbours, which the processor fetches ahead by itself. */
-  void estimateNow(int segment, int doc, int cell, int row) {
-    best.offer(lists.get(segment).estimate(order, row, cell), segment, doc);
+  /**
+   * For rows that lie together, and so are best read whole.
+   *
+   * @param rowDocs the doc of each, or {@link #SKIPPED}
+   */
+  void estimateNow(int segment, int cell, int firstRow, int[] rowDocs, int rowCount) {
+    int closeness = order.closenessOf(cell);
+    for (int from = 0; from < rowCount; from += estimates.capacity()) {
+      int size = Math.min(estimates.capacity(), rowCount - from);
+      lists.get(segment).copySigns(firstRow + from, size, estimates, 0);
+      estimates.compare(size);
+      for (int i = 0; i < size; i++) {
+        long estimate = estimates.get(i, closeness);
+        if (best.mayTake(estimate) && rowDocs[from + i] != SKIPPED) {
+          best.offer(estimate, segment, rowDocs[from + i]);
+        }
+      }
+    }
   }
 
   void addRow(int segment, int doc, int cell, int row) {
@@ -49,7 +72,7 @@ final class Estimator {
     docs[count] = doc;
     cells[count] = cell;
     rows[count] = row;
-    if (++count == GROUP) {
+    if (++count == rows.length) {
       flush();
     }
   }
@@ -64,7 +87,11 @@ final class Estimator {
     }
     PrefetchBatch.keep(sum);
     for (int i = 0; i < count; i++) {
-      best.offer(listsOf[i].estimate(order, rows[i], cells[i]), segments[i], docs[i]);
+      listsOf[i].copySigns(rows[i], 1, estimates, i);
+    }
+    estimates.compare(count);
+    for (int i = 0; i < count; i++) {
+      best.offer(estimates.get(i, order.closenessOf(cells[i])), segments[i], docs[i]);
     }
     count = 0;
   }

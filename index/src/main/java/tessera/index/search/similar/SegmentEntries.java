@@ -112,16 +112,17 @@ final class SegmentEntries {
   private int visitRows(int cell, int firstRow, int count, @Nullable Estimator taker) {
     lists.readDocs(firstRow, spare, count);
     int kept = keepPassing(count);
-    boolean isDense = kept >= LEAST_DENSE && 3 * kept > count;
-    for (int i = 0, at = 0; taker != null && i < kept; i++, at++) {
-      int doc = batch.docs[i];
-      while (spare[at] != doc) {
-        at++;
+    if (taker != null && kept >= LEAST_DENSE && 3 * kept > count) {
+      if (kept < count) {
+        skipOthers(kept, count);
       }
-      if (isDense) {
-        taker.estimateNow(index, doc, cell, firstRow + at);
-      } else {
-        taker.addRow(index, doc, cell, firstRow + at);
+      taker.estimateNow(index, cell, firstRow, spare, count);
+    } else if (taker != null) {
+      for (int i = 0, at = 0; i < kept; i++, at++) {
+        while (spare[at] != batch.docs[i]) {
+          at++;
+        }
+        taker.addRow(index, batch.docs[i], cell, firstRow + at);
       }
     }
     if (count == DocBatch.CAPACITY) {
@@ -131,6 +132,16 @@ final class SegmentEntries {
     tested += count;
     passed += kept;
     return kept;
+  }
+
+  /** Marks those of the spare's docs that are not in the batch, with no branch on which. */
+  private void skipOthers(int kept, int count) {
+    for (int i = 0, at = 0; at < count; at++) {
+      int difference = spare[at] ^ batch.docs[Math.min(i, kept - 1)];
+      int ifOther = (difference | -difference) >> (Integer.SIZE - 1);
+      spare[at] |= ifOther & Estimator.SKIPPED;
+      i += 1 + ifOther;
+    }
   }
 
   /** Leaves in the batch those of the spare's docs that pass. */
