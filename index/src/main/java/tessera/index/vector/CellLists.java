@@ -130,6 +130,23 @@ public final class CellLists {
     return signsOffset + (long) row * signBytes;
   }
 
+  public void addStart(int cell, PrefetchBatch prefetch) {
+    starts.addTo(prefetch, cell);
+  }
+
+  /** Where a cell's rows begin. The processor fetches the rest ahead by itself. */
+  public void addRows(int cell, boolean withSigns, PrefetchBatch prefetch) {
+    int first = start(cell);
+    int end = start(cell + 1);
+    if (first < end) {
+      docs.addTo(prefetch, first);
+      docs.addTo(prefetch, end - 1);
+      if (withSigns) {
+        prefetch.add(bytes, offsetOf(first));
+      }
+    }
+  }
+
   /** Loads where a doc's entries are, and returns a sum to {@link PrefetchBatch#keep}. */
   public int loadRows(int doc) {
     return rows.load(ENTRIES * doc);

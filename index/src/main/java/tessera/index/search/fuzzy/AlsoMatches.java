@@ -34,8 +34,7 @@ public final class AlsoMatches {
     this.view = view;
     this.batch = batch;
     this.context = context;
-    found = new FoundIds(view.segments(), also.ids());
-    batch.foundIds = found;
+    found = FoundIds.keptIn(batch, view.segments(), also.ids());
   }
 
   /** Those that pass a query's filters, and are not among its matches by words. */

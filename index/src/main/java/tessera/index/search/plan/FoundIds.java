@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntBinaryOperator;
 import tessera.index.search.request.Condition;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.LiveSegment;
@@ -14,18 +15,38 @@ public final class FoundIds {
   private final IdentityHashMap<LiveSegment, int[]> docs = new IdentityHashMap<>();
 
   public FoundIds(List<LiveSegment> segments, Condition.Ids ids) {
+    this(segments, ids, docsOf(new IdFinder(segments, ids.arrays())));
+  }
+
+  /**
+   * @param docOf takes an id's index in any one order, and a segment's. It gives the id's doc
+   *     there, or {@link IdFinder#NOWHERE}.
+   */
+  public FoundIds(List<LiveSegment> segments, Condition.Ids ids, IntBinaryOperator docOf) {
     this.ids = ids;
-    IdFinder finder = new IdFinder(segments, ids.arrays());
     int[] own = new int[ids.valueCount()];
     for (int segment = 0; segment < segments.size(); segment++) {
       int count = 0;
       for (int i = 0; i < own.length; i++) {
-        own[count] = finder.doc(i);
-        count += finder.segment(i) == segment ? 1 : 0;
+        own[count] = docOf.applyAsInt(i, segment);
+        count += own[count] == IdFinder.NOWHERE ? 0 : 1;
       }
       Arrays.sort(own, 0, count);
       docs.put(segments.get(segment), Arrays.copyOf(own, count));
     }
+  }
+
+  /** Those that a batch has already, if they are the same. Otherwise it gets these. */
+  public static FoundIds keptIn(DocBatch batch, List<LiveSegment> segments, Condition.Ids ids) {
+    FoundIds kept = batch.foundIds;
+    if (kept == null || !segments.stream().allMatch(live -> kept.knows(ids, live))) {
+      batch.foundIds = new FoundIds(segments, ids);
+    }
+    return Objects.requireNonNull(batch.foundIds);
+  }
+
+  private static IntBinaryOperator docsOf(IdFinder finder) {
+    return (i, segment) -> finder.segment(i) == segment ? finder.doc(i) : IdFinder.NOWHERE;
   }
 
   /** Ascending, and not to be changed. For a segment that it was given. */

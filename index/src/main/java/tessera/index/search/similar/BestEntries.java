@@ -12,7 +12,7 @@ import tessera.index.vector.QueryVector;
 
 /** So many entries of one index with the highest estimates. Ties are in rank order. */
 final class BestEntries {
-  private record Listing(Segment segment, int doc) implements Ranked {
+  record Listing(Segment segment, int doc) implements Ranked {
     @Override
     public long rank() {
       return segment.rank(doc);

@@ -7,12 +7,17 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.SearchProfile;
+import tessera.index.io.PrefetchBatch;
+import tessera.index.search.collect.Ranked;
 import tessera.index.search.plan.DocBatch;
+import tessera.index.search.plan.FoundIds;
 import tessera.index.search.plan.ListingMatcher;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
 import tessera.index.search.request.Query;
+import tessera.index.search.request.SearchRequest;
 import tessera.index.search.request.Similar;
+import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.vector.CellLists;
@@ -63,14 +68,30 @@ public final class NearestScan {
     this.context = context;
   }
 
-  /** For an index that is the whole catalogue. */
-  public Similar.Found find() {
+  /** Its search with what was found, for an index that is the whole catalogue. */
+  public SearchRequest settle(SearchRequest asked) {
     QueryVector vector = similar.source == null ? similar.vector : vectorOf(similar.source);
     if (vector == null || similar.limit == 0) {
-      return new Similar.Found(vector, List.of());
+      return asked.with(new Similar.Found(vector, List.of()));
     }
     Outcome outcome = scan(vector, Reach.until(similar.enough(), similar.enough()));
-    return new Similar.Found(vector, Neighbour.nearest(outcome.best, similar));
+    List<BestEntries.Listing> nearest =
+        Neighbour.nearest(outcome.best, similar).stream()
+            .map(BestEntries.Listing.class::cast)
+            .toList();
+    SearchRequest request =
+        asked.with(new Similar.Found(vector, nearest.stream().map(Ranked::id).toList()));
+    if (query.givenAlso().isEmpty() && !nearest.isEmpty()) {
+      batch.foundIds =
+          new FoundIds(
+              view.segments(),
+              request.query.also().orElseThrow().ids(),
+              (i, segment) ->
+                  nearest.get(i).segment().equals(view.segments().get(segment).segment())
+                      ? nearest.get(i).doc()
+                      : IdFinder.NOWHERE);
+    }
+    return request;
   }
 
   /** Null unless this index has the listing in the scope, and with a vector. */
@@ -129,6 +150,7 @@ public final class NearestScan {
           new SegmentEntries(plan, segments.size(), lists.getLast(), order, batch, spare, context));
     }
     Estimator estimator = new Estimator(lists, order, best);
+    PrefetchBatch prefetch = new PrefetchBatch();
     long entries = 0;
     List<Integer> counts = new ArrayList<>();
     int count = 0;
@@ -142,6 +164,7 @@ public final class NearestScan {
       if (order.start(level + 1) > order.start(level)) {
         double progress =
             (double) count / Math.max(reach.counted, Math.min(reach.taken, similar.enough()));
+        fetch(segments, level, prefetch);
         for (SegmentEntries segment : segments) {
           entries += segment.visit(level, progress, takes ? estimator : null);
         }
@@ -152,5 +175,13 @@ public final class NearestScan {
     }
     estimator.flush();
     return new Outcome(counts, taken, best.measured(similar.field, vector));
+  }
+
+  /** Each cell of each segment would otherwise begin with three cache misses in turn. */
+  private static void fetch(List<SegmentEntries> segments, int level, PrefetchBatch prefetch) {
+    segments.forEach(segment -> segment.addStarts(level, prefetch));
+    prefetch.fetch();
+    segments.forEach(segment -> segment.addRows(level, prefetch));
+    prefetch.fetch();
   }
 }

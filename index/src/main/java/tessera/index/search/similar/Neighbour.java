@@ -3,7 +3,6 @@ package tessera.index.search.similar;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.request.Similar;
 
@@ -18,24 +17,24 @@ public record Neighbour(long estimate, int cosine, Ranked listing) {
   private static final Comparator<Neighbour> BY_COSINE =
       (a, b) -> a.cosine != b.cosine ? Integer.compare(b.cosine, a.cosine) : byRankOrder(a, b);
 
-  /** The ids of the nearest, given the best entries of each index of a catalogue. */
-  public static List<BytesRef> nearest(List<Neighbour> all, Similar similar) {
+  /** The nearest, given the best entries of each index of a catalogue. */
+  public static List<Ranked> nearest(List<Neighbour> all, Similar similar) {
     List<Neighbour> best = new ArrayList<>(all);
     if (best.size() > similar.rescored()) {
       best.sort(BY_ESTIMATE);
       best.subList(similar.rescored(), best.size()).clear();
     }
     best.sort(BY_COSINE);
-    List<BytesRef> ids = new ArrayList<>();
-    for (int i = 0; i < best.size() && ids.size() < similar.limit; i++) {
+    List<Ranked> nearest = new ArrayList<>();
+    for (int i = 0; i < best.size() && nearest.size() < similar.limit; i++) {
       Neighbour each = best.get(i);
       // Both of a listing's entries may be there.
       if (each.cosine >= similar.least
           && (i == 0 || !each.listing.equals(best.get(i - 1).listing))) {
-        ids.add(each.listing.id());
+        nearest.add(each.listing);
       }
     }
-    return ids;
+    return nearest;
   }
 
   private static int byRankOrder(Neighbour a, Neighbour b) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
+import tessera.index.io.PrefetchBatch;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Plan;
@@ -99,6 +100,20 @@ final class SegmentEntries {
       spent += CELL_COST;
     }
     return count;
+  }
+
+  /** The first step towards having a level's cells in the cache. */
+  void addStarts(int level, PrefetchBatch prefetch) {
+    for (int place = order.start(level); listed == null && place < order.start(level + 1); place++) {
+      lists.addStart(order.cellAt(place), prefetch);
+    }
+  }
+
+  /** The second, once the first has been fetched. */
+  void addRows(int level, PrefetchBatch prefetch) {
+    for (int place = order.start(level); listed == null && place < order.start(level + 1); place++) {
+      lists.addRows(order.cellAt(place), /* withSigns= */ 3 * passed >= tested, prefetch);
+    }
   }
 
   private double listingCost() {
