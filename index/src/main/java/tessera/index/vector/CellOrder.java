@@ -7,9 +7,9 @@ import java.util.Arrays;
  * A codebook's cells in the order in which a query takes them, which is by <i>levels</i>. One
  * thread.
  *
- * <p>The groups are put in order of closeness, and cut into four <i>rings</i>. The range of
+ * <p>The groups are put in order of closeness, and cut into up to four <i>rings</i>. The range of
  * closeness among a ring's cells is cut into 64 equal levels. So most queries compare themselves
- * with a quarter of the cells, and sort none.
+ * with one ring's cells, and sort none.
  */
 public final class CellOrder {
   public static final int LEVELS_PER_RING = 64;
@@ -17,7 +17,7 @@ public final class CellOrder {
   public static final int LEVELS = RINGS * LEVELS_PER_RING;
 
   /** A smaller ring would too often lack a near cell. */
-  private static final int LEAST_GROUPS_PER_RING = 12;
+  private static final int LEAST_GROUPS_PER_RING = 32;
 
   private final Codebook codebook;
   private final QueryVector query;

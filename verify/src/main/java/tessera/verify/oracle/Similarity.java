@@ -149,7 +149,8 @@ final class Similarity {
       }
     }
     int rescored = 2 * (similar.path("limit").asInt(100) + 30);
-    int effort = Math.max(4 * rescored, similar.path("effort").asInt(3 * codebook.cellCount()));
+    int usualEffort = Math.max(12_000, 4 * codebook.cellCount());
+    int effort = Math.max(4 * rescored, similar.path("effort").asInt(usualEffort));
     int[] cellLevels = IntStream.range(0, codebook.cellCount()).map(order::levelOf).toArray();
     int[] entryLevels = entries.stream().mapToInt(Entry::level).toArray();
     int lastLevel =

@@ -70,7 +70,7 @@ class SimilarSearchesTest {
         write.run();
         write.run();
         history.add(catalogue.snapshot());
-        Codebook codebook = round % 2 == 0 ? null : vectors.codebook(round == 1 ? 9 : 700);
+        Codebook codebook = round % 2 == 0 ? null : vectors.codebook(round == 1 ? 9 : 2_000);
         if (round == 0) {
           catalogue.addFields(definition);
         } else if (codebook != null) {
