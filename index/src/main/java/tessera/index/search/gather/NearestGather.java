@@ -85,7 +85,8 @@ final class NearestGather implements Gather<Similar.Found> {
   @Override
   public Similar.Found write(BytesRefBuilder json) {
     List<Neighbour> all = outcomes.stream().flatMap(each -> each.best().stream()).toList();
-    return new Similar.Found(vector, Neighbour.nearest(all, similar).stream().map(Ranked::id).toList());
+    return new Similar.Found(
+        vector, Neighbour.nearest(all, similar).stream().map(Ranked::id).toList());
   }
 
   static void reply(

@@ -33,7 +33,9 @@ public final class Similar {
   /** Unless a search says otherwise. Larger catalogues have more cells, and need more entries. */
   private static final int EFFORT_PER_CELL = 4;
 
-  /** A text's vector may be far from every listing's, and then needs so many among few cells too. */
+  /**
+   * A text's vector may be far from every listing's, and then needs so many among few cells too.
+   */
   private static final int LEAST_USUAL_EFFORT = 12_000;
 
   private static final int MAX_EFFORT = 1_000_000;
@@ -106,7 +108,8 @@ public final class Similar {
     askedEffort = body.read("effort", Similar::effort).orElse(0);
     Codebook trained = schema.codebook(field);
     codebook = askedEffort == ALL ? null : trained;
-    int usualEffort = trained == null ? 0 : Math.max(LEAST_USUAL_EFFORT, EFFORT_PER_CELL * trained.cellCount());
+    int usualEffort =
+        trained == null ? 0 : Math.max(LEAST_USUAL_EFFORT, EFFORT_PER_CELL * trained.cellCount());
     effort = Math.max(MOST_WEIGHT * rescored(), askedEffort > 0 ? askedEffort : usualEffort);
   }
 

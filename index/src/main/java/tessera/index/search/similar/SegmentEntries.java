@@ -104,14 +104,18 @@ final class SegmentEntries {
 
   /** The first step towards having a level's cells in the cache. */
   void addStarts(int level, PrefetchBatch prefetch) {
-    for (int place = order.start(level); listed == null && place < order.start(level + 1); place++) {
+    for (int place = order.start(level);
+        listed == null && place < order.start(level + 1);
+        place++) {
       lists.addStart(order.cellAt(place), prefetch);
     }
   }
 
   /** The second, once the first has been fetched. */
   void addRows(int level, PrefetchBatch prefetch) {
-    for (int place = order.start(level); listed == null && place < order.start(level + 1); place++) {
+    for (int place = order.start(level);
+        listed == null && place < order.start(level + 1);
+        place++) {
       lists.addRows(order.cellAt(place), /* withSigns= */ 3 * passed >= tested, prefetch);
     }
   }
