@@ -66,7 +66,7 @@ Recall is of the ten nearest, against an exact scan of the same bytes, over 300 
 | 5% | 0.944; 1,330 | 0.963; 3,670 | 0.990; 6,020 | 0.997; 10,190 | 6,400 |
 | 0.5% | 0.998; 780 | 0.999; 870 | 0.999; 840 | 0.999; 750 | 940 |
 
-The default effort is three entries for each cell, which is 5,900 here. That is a recall of about 0.94, a little under the 0.95 at which the targets are set.
+The default effort was then three entries for each cell, which is 5,900 here. That is a recall of about 0.94, a little under the 0.95 at which the targets are set.
 
 | change | gain |
 | --- | --- |
@@ -103,11 +103,78 @@ It keeps no state that matters, but for the first recall of a codebook, which a 
   Only the simulator found it, at seed 36, and no release had it. Only a listing's values are compared so now.
 - `members` landed meanwhile, and the oracle gave its listings their vectors. The product, which uses the hits' projection, did not.
 
+## An independent test
+
+A model that wrote none of this tested it on real processes with TLS: a cluster of one partition, and a follower of three.
+They had 26,000 listings, under puts, patches and deletes, through a first codebook and a second that was asked of the follower.
+Some 730 random searches by vector or `id` used filters, scopes, formulas, `spread`, `in`, `distinct`, pins, candidates and facets.
+Both clusters gave the same answers, three pages equalled one long one, a scoped key equalled a `scope`, and an `id` outside the scope looked like an absent one.
+With `"effort": "all"`, 120 more equalled numpy's order. Exports equalled what was written, also after re-indexing the field to other dimensions and back, and to a keyword.
+Some 60 wrong requests and odd values got a refusal or a sound answer. **No answer was wrong.** It found these:
+
+| find | cause | fix |
+| --- | --- | --- |
+| The Python client threw on a numpy array. The JavaScript one sent a `Float32Array` as an object, which was refused, or stored so outside the schema. | Their JSON | Both send lists. `TutorialIT` sends one from each. |
+| WANDS's queries found 0.88 of their ten nearest under e5, while `vector_recall` said 1.0. No `effort` up to 24,000 passed 0.92. | The metric's probes are listings, and a query lies far from all of those. A first ring of 12 groups lacked near cells, and is used up before the next is opened. | See the next section. The manual says what the metric means. |
+| A node became ready without having compared a vector. On a small replica's first 1,000 hybrid pages, on a crowded machine, the p99 was 5.9 s. | The rehearsal had no `similar`. | It has. `WarmupSearchesTest` checks that it is sent; the gain was not timed. |
+| Codebooks were outside the memory budget. | They belong to a schema, which knows no store. | Each review counts those of the oldest, committed and staged states as tables. Their text stays on the heap. |
+| A `q` that is a listing's id, sent with a vector, put that listing after the 100 nearest. | Their cosines outweigh its words. | Not changed. The manual says to leave `similar` out. |
+
+## Recall of real queries
+
+| recall of the ten nearest | first ring of 12 groups, or a quarter | half | all |
+| --- | --- | --- | --- |
+| WANDS under e5, 2,500 entries (the old default) | 0.884 | | 0.897 |
+| The same, 12,000 | 0.910 | | 0.944, and 0.960 with a `limit` of 100 |
+| 400,000 titles under MiniLM, 7,600 (the old default) | 0.923 | 0.930 | 0.933 |
+| The same, 16,000 | 0.941 | 0.950 | 0.952 |
+| 1M titles, 12,000 (the old default) | 0.941 | 0.943 | 0.943 |
+| The same, 24,000 | 0.957 | 0.958 | 0.958 |
+
+At 1M, half of the groups cost 40 to 90 µs more than a quarter, and all of them 110 to 150. So a ring now has at least 32 groups, which is all of WANDS's and half of a million's.
+The default effort is four entries for each cell, and at least 12,000. That gives 0.944 on WANDS, for 200 µs more, and 0.951 at 1M.
+
+## A cheaper hybrid page
+
+The builds ran in turns in one JVM with a node's options, on a crowded machine, with 1,000 real queries that repeat. Times are CPU, and only those of one row compare.
+A profile gave 36% to the scan, and 12% to looking the nearest up by id, four times over. The first three changes left every answer as it was.
+
+| change | catalogue | hybrid page, µs | ten nearest, µs |
+| --- | --- | --- | --- |
+| The ids of an `also` are found once for all of a search's plans (`FoundIds`) | 400,000 | 1,719 to 1,529 | 637 to 630 |
+| Sign codes are copied side by side, and the query's bits repeated, so the compiler counts bits in lanes (`Estimates`). It needs no Vector API, which is slow where a processor lacks the instruction. | 400,000 | 1,529 to 1,316 | 630 to 462 |
+| A level's cells are fetched ahead in all segments, and one index hands its nearest on as docs. Not timed apart. | 1M | 1,757 to 1,633 | 831 to 788 |
+| All, and the larger ring, at 20,000 entries, which is a recall just over 0.95 | 1M | 2,206 to 1,454 | |
+| All, each at its default effort | 1M | 1,863 to 1,360 | 974 to 773 |
+
+In that last run a page of text took 456 µs in 0.5.0, and 226 now. **So a hybrid page has gone from 4.8 to about 3 pages of 0.5.0, and the target of one is missed.**
+Scoring the window alone, with `"limit": 0`, took 283 µs, which meets it. The scan reads 0.9 MB of sign codes for a search, and is now mostly waiting for memory. The whole target is less than its 773 µs.
+So it needs fewer entries for the same recall, by better cells, and no faster loop will do.
+
+At 1M a vector of 384 dimensions takes 580 bytes of a segment: 745 MB with them, against 165 MB in 0.5.0 without.
+
+## Relevance on WANDS
+
+From [`wands_vectors.py`](../experiments/wands_vectors.py), through a cluster and the Python client, with codebooks that it trained by itself. Each of the 42,994 products had its title, class and category embedded.
+Points were chosen on 160 queries, and nDCG@10 is of the other 160. Unjudged hits count as irrelevant. **The `shopper` preset alone scores 0.753.**
+
+| nDCG@10 | e5-small-v2 | all-MiniLM-L6-v2 |
+| --- | --- | --- |
+| Words and vectors, with the chosen points | **0.781** at 1,000 | 0.760 at 400 |
+| Its gain, and a 95% bootstrap interval | +0.028 (0.009 to 0.049) | +0.007 (-0.018 to 0.031) |
+| The same with `"effort": "all"` | 0.780 | 0.759 |
+| With a `limit` of 20 | 0.781 | 0.759 |
+| With a `limit` of 0 | 0.766 | 0.752 |
+| At 50, 100, 200, 400 and 1,000 points | 0.765, 0.769, 0.776, 0.785, 0.781 | 0.772, 0.776, 0.767, 0.760, 0.735 |
+| Vectors alone | 0.713 | 0.675 |
+| Vectors alone, before the ring and the effort grew | 0.691 | 0.662 |
+
+So only e5 clearly gains, as in the spike. MiniLM's best was not the one that the other half chose, and at the default of 1,000 points it loses. The better recall did nothing for hybrid pages.
+
 ## What is left
 
-- The comparison with OpenSearch, the run of 4M listings under 60,000 updates a second, and nDCG on WANDS through the product.
-- The nearest go back to ids, and are looked up again for the matches and for the window. Docs would do within one index.
-- Codebooks as files, and a change of codebook that rewrites only the cells.
-- A codebook's centroids, up to 3 MB for each schema that is held, are outside the memory budget. The columns are inside it.
-- The Kafka sink passes vectors on as any JSON, and no test has sent it one. Nor has a follower been run with a vector field outside the simulator.
-- The tutorial has no real model yet.
+- The comparison with OpenSearch, and the run of 4M listings under 60,000 updates a second.
+- With partitions, the nearest go back to ids and are looked up once more. No partitioned search was timed.
+- Codebooks as files, which would lift their limit of 3 MB, and a change of codebook that rewrites only the cells.
+- `vector_recall` should probe with real queries' vectors.
+- The Kafka sink passes vectors on as any JSON, and no test has sent it one. No real node was killed during a change of codebook, though the simulator does that.

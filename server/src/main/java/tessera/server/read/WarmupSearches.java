@@ -106,6 +106,9 @@ final class WarmupSearches {
     if (oneIn(20)) {
       addPageMembers(search, wanted);
     }
+    for (Field field : someFields(4, f -> f.type() == FieldType.VECTOR)) {
+      search.set("similar", similar(field, wanted));
+    }
     if (!oneIn(3)) {
       ArrayNode shown = search.putArray("fields").add("id");
       someFields(3, _ -> true).forEach(field -> shown.add(field.name()));
@@ -124,6 +127,17 @@ final class WarmupSearches {
     someFields(3, Field::headline)
         .forEach(field -> search.withArray("highlight").add(field.name()));
     search.put("offset", oneIn(3) ? random.nextInt(MOST_LISTINGS) : 0);
+  }
+
+  /** The code that compares vectors is very slow until it is compiled. */
+  private JsonNode similar(Field field, JsonNode wanted) {
+    ObjectNode similar = Json.MAPPER.createObjectNode().put("field", field.name());
+    if (oneIn(2)) {
+      similar.set("id", wanted.get("id"));
+    } else {
+      random.doubles(field.dimensions(), -1, 1).forEach(similar.putArray("vector")::add);
+    }
+    return oneIn(2) ? similar : similar.put("limit", oneOf(PAGE_SIZES));
   }
 
   private String words(JsonNode wanted) {
