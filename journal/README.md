@@ -108,6 +108,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The link between a follower and its source](the-followers-link.md)
 - [Promoting a follower by force, and deposing the old region](forced-promotion.md)
 - [A change of layout: the feed, relayed reads and one crossing](after-a-change-of-layout.md)
+- [An independent check of follower clusters](checking-the-followers.md)
 - [Listings that 0.4.0 put in the wrong partition are reported, and not moved](misplaced-listings.md)
 
 ## Text, matching and ranking
