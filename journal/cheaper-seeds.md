@@ -49,3 +49,13 @@ The last two columns also have the parallel collector, and the weakenings' secon
 The simulator's scenarios took longer by the clock under either, but less inlining took six of their classes from 132 to 82 CPU seconds.
 
 **Not tried.** Redefining the edited classes in one warm class loader would spare each weakening its loading. It needs an agent, and cannot change a constant or add a lambda.
+
+## What the cheaper seeds found
+
+New seeds ran on six successive commits, from `83091d45` to `ee57a51a`, so no one commit has passed 20,000.
+
+| kind | passed | failed |
+| --- | --- | --- |
+| `cluster` | 13,474 | 101847: [a log header torn twice](bugs/log-file-synced-without-header.md) |
+| `partitions` | 6,229 | none |
+| `followers` | 1,206 | 400007: a vouch from before the first copy blocked later ones, mended in `a360cf75`. 600210: [a node served before its copy](bugs/follower-serves-before-its-copy.md) |

@@ -47,6 +47,8 @@ public final class CommonSeq implements ReadPoint {
     return ofGroup.isServing()
         && (isVouchedByOwnGroup() || ofCluster.isServing())
         && impasse.isEmpty()
+        // The vouch of an empty source is reached even so, but by a state with another token.
+        && self.store().lineage().role() != Lineage.Role.COPYING
         && !self.deposition().hasHappened();
   }
 
