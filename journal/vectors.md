@@ -153,6 +153,19 @@ So it needs fewer entries for the same recall, by better cells, and no faster lo
 
 At 1M a vector of 384 dimensions takes 580 bytes of a segment: 745 MB with them, against 165 MB in 0.5.0 without.
 
+## Under updates
+
+From [`VectorLoad`](../experiments/VectorLoad.java), over HTTP on a quiet machine of 32 cores, which three nodes and the driver shared. There were 1M listings with MiniLM's vectors, and 5,320 real queries.
+They loaded in 10 s. The codebook had 2,662 cells, trained in 12 s on the first 451,000, and was in force and measured after 120 s. Recall was not measured with it.
+The primary took 60,000 updates a second, 7% of them with a new title and vector, and one standby 1,000 filtered pages with a facet. Each run restarted the cluster, and the two kinds took turns. No request failed, and answers were not checked.
+
+| three runs of 12 s each | pages' p50, ms | pages' p99, ms | the standby's cores | the primary's |
+| --- | --- | --- | --- | --- |
+| Text | 1.4, 1.2, 1.3 | 5.6, 5.3, 7.5 | 1.2, 1.1, 1.5 | 1.8, 1.6, 1.9 |
+| Hybrid | 3.5, 3.5, 3.8 | **10.1, 11.6, 11.0** | 2.5, 2.7, 2.8 | 1.6, 1.7, 1.8 |
+
+Those followed 8 s in which the driver was cold too, and the p99 was 230 to 520 ms for text and 280 to 1,750 for hybrid pages. The runs are too short to meet a large merge.
+
 ## Relevance on WANDS
 
 From [`wands_vectors.py`](../experiments/wands_vectors.py), through a cluster and the Python client, with codebooks that it trained by itself. Each of the 42,994 products had its title, class and category embedded.
@@ -173,7 +186,7 @@ So only e5 clearly gains, as in the spike. MiniLM's best was not the one that th
 
 ## What is left
 
-- The comparison with OpenSearch, and the run of 4M listings under 60,000 updates a second.
+- The comparison with OpenSearch, and the run under updates with 4M listings, for long enough to meet large merges.
 - With partitions, the nearest go back to ids and are looked up once more. No partitioned search was timed.
 - Codebooks as files, which would lift their limit of 3 MB, and a change of codebook that rewrites only the cells.
 - `vector_recall` should probe with real queries' vectors.
