@@ -41,7 +41,7 @@ The disasters lost 0, 7, 1 and 5 of the writers' acknowledged batches. The first
 Forcing it deposes the only cluster that it knows, the old source, which by then merely follows. The command says "The old source takes no more writes", while both followers take writes for good. The second's `settle` said `never_applied` of a batch that the first had acknowledged.
 It showed in two runs of two, and not in the control. The cause is that `Deposer` answers `Deposed` for its own cluster, and the winner takes that to mean the whole history.
 
-It was not mended. The old source could pass the word on to its heir, but two followers that are both forced would still not know of each other, by the code. A mend for both needs the source to log its followers, or refuse a second, and the simulator has no third cluster to prove that with. The manual now says to stop other followers first.
+It has [since been mended](bugs/second-follower-forks.md), but was not then. The old source could pass the word on to its heir, but two followers that are both forced would still not know of each other, by the code. A mend for both needs the source to log its followers, or refuse a second, and the simulator has no third cluster to prove that with. The manual now says to stop other followers first.
 
 **`moved-region-is-never-deposed`** was the author's own lead. With new ports for all its nodes, the old region took writes 15 s after its return, and nothing will ever tell it. With the old ports it refused them. The same record of followers would let it ask.
 

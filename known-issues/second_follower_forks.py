@@ -1,6 +1,6 @@
 """A source has two followers. The first is promoted as planned, which strands the second, and that one is then promoted by force.
 
-It deposes only the old source, says that this takes no more writes, and vouches for tries that the first has applied.
+It must depose the first too. It used to depose only the old source, and vouch for tries that the first had applied.
 With --control the first is not promoted, and the source is down while the second is forced.
 """
 import time

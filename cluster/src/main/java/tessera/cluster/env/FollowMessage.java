@@ -80,6 +80,10 @@ public sealed interface FollowMessage extends Message {
    */
   record Depose(Source winner, Lineage lineage, String replyTo) implements FollowMessage {}
 
-  /** The sender's cluster has committed and recorded that it never takes writes again. */
-  record Deposed() implements FollowMessage {}
+  /**
+   * The sender's cluster has committed and recorded that it never takes writes again.
+   *
+   * @param successor the cluster that took them after it: its heir, or else the first to depose it
+   */
+  record Deposed(Source successor) implements FollowMessage {}
 }

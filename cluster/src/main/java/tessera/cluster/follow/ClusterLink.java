@@ -91,7 +91,7 @@ public final class ClusterLink {
       case FollowMessage.AskTurn ask -> promoter.onAskTurn(from, ask);
       case FollowMessage.Released news -> promoter.onReleased(news);
       case FollowMessage.Depose news -> deposer.onForeignDepose(news);
-      case FollowMessage.Deposed _ -> deposer.onDeposed(from);
+      case FollowMessage.Deposed answer -> deposer.onDeposed(from, answer);
       default -> livePullers().forEach(puller -> puller.onMessage(from, message));
     }
   }

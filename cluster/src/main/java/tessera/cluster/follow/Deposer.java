@@ -1,7 +1,10 @@
 package tessera.cluster.follow;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,7 +20,9 @@ import tessera.store.id.Succession.Rival;
 
 /**
  * After a forced promotion: the new owner's primary tells its rivals, for as long as it takes, and
- * theirs answer once they can never take writes again.
+ * theirs answer once they can never take writes again. An answer names the cluster that took the
+ * writes next, which is told in its turn. A rival is dropped only when all of that chain have
+ * answered.
  */
 final class Deposer {
   /** An old region that comes back can take writes until it hears. */
@@ -34,6 +39,9 @@ final class Deposer {
    */
   private @Nullable Rival challenger;
 
+  /** By the id of the cluster that answered. A new primary asks again, from the logged rivals. */
+  private final Map<Long, Source> successors = new HashMap<>();
+
   Deposer(
       LocalNode self,
       Supplier<Optional<Promotion>> promotion,
@@ -49,9 +57,7 @@ final class Deposer {
   void tick() {
     self.deposition().unlogged().ifPresent(this::yieldTo);
     Lineage lineage = self.store().lineage();
-    List<Rival> rivals =
-        Stream.concat(lineage.succession().rivals().stream(), Stream.ofNullable(challenger))
-            .toList();
+    List<Rival> rivals = rivals().stream().flatMap(rival -> chainFrom(rival).stream()).toList();
     if (!rivals.isEmpty()
         && lineage.takesWrites()
         && promotion.get().isPresent()
@@ -83,18 +89,75 @@ final class Deposer {
       Runnable answer =
           () ->
               self.sendToAnyAt(
-                  news.replyTo(), news.winner().clusterId(), new FollowMessage.Deposed());
+                  news.replyTo(),
+                  news.winner().clusterId(),
+                  new FollowMessage.Deposed(self.source().recorded().orElseThrow()));
       if (isRecorded()) {
         answer.run();
       } else {
-        recorder.record(news.winner().after(lineage), answer);
+        recorder.record(found -> successor(found, news.winner(), lineage).after(lineage), answer);
       }
     }
   }
 
-  void onDeposed(Member from) {
-    challenger = null;
-    promotion.get().ifPresent(side -> side.forced().dropRival(from.foreignClusterId()));
+  void onDeposed(Member from, FollowMessage.Deposed answer) {
+    successors.put(from.foreignClusterId(), answer.successor());
+    for (Rival rival : rivals()) {
+      if (chainFrom(rival).stream().allMatch(each -> successors.containsKey(each.clusterId()))) {
+        if (rival.equals(challenger)) {
+          challenger = null;
+        }
+        promotion.get().ifPresent(side -> side.forced().dropRival(rival.clusterId()));
+      }
+    }
+  }
+
+  private List<Rival> rivals() {
+    List<Rival> logged = self.store().lineage().succession().rivals();
+    return Stream.concat(logged.stream(), Stream.ofNullable(challenger)).toList();
+  }
+
+  /** The rival and those that took the writes after it, as far as they have answered. */
+  private List<Rival> chainFrom(Rival rival) {
+    List<Rival> chain = new ArrayList<>(List.of(rival));
+    Source next = successors.get(rival.clusterId());
+    while (next != null && !isOfThisHistory(next) && !isAmong(chain, next)) {
+      chain.add(new Rival(next.clusterId(), next.peers()));
+      next = successors.get(next.clusterId());
+    }
+    return chain;
+  }
+
+  private boolean isOfThisHistory(Source other) {
+    return other.clusterId() == self.store().identity().clusterId()
+        || other.historyId() == self.store().historyId();
+  }
+
+  private static boolean isAmong(List<Rival> chain, Source other) {
+    return chain.stream().anyMatch(each -> each.clusterId() == other.clusterId());
+  }
+
+  /** An heir takes over only once the release is recorded, so the record names any that has. */
+  private static Source successor(Optional<Source> recorded, Source winner, Lineage deposed) {
+    return recorded
+        .filter(heir -> heir.clusterId() != winner.clusterId() && mayStillOwn(heir, deposed))
+        .orElse(winner);
+  }
+
+  /**
+   * Not if this cluster had taken the writes back. One that did so by force answers for its heir
+   * only to a winner that has inherited it as a rival.
+   */
+  private static boolean mayStillOwn(Source heir, Lineage deposed) {
+    Lineage release = heir.release();
+    if (release == null) {
+      return false;
+    }
+    boolean wasFollowing = deposed.sourcePartitions() > 0;
+    boolean wasForcedUnseen =
+        deposed.historyId() != release.historyId()
+            && deposed.succession().parentId() == release.historyId();
+    return wasFollowing || wasForcedUnseen;
   }
 
   private void yieldTo(FollowMessage.Depose news) {

@@ -145,7 +145,7 @@ final class Promoter {
                 .ifPresent(
                     release ->
                         recorder.record(
-                            ask.follower().after(release), () -> tell.accept(release))));
+                            _ -> ask.follower().after(release), () -> tell.accept(release))));
   }
 
   void onReleased(FollowMessage.Released news) {

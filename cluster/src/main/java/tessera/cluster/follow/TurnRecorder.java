@@ -2,7 +2,9 @@ package tessera.cluster.follow;
 
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Coordinator.Versioned;
 import tessera.cluster.group.Source;
 import tessera.cluster.role.NodeContext;
@@ -19,8 +21,12 @@ final class TurnRecorder {
     this.self = context.self();
   }
 
-  /** A forced recovery may lose the release from the log, and then finds it in the record. */
-  void record(Source heir, Runnable tell) {
+  /**
+   * A forced recovery may lose the release from the log, and then finds it in the record.
+   *
+   * @param heir what to record, given what the coordinators have
+   */
+  void record(Function<Optional<Source>, Source> heir, Runnable tell) {
     if (!isRecording) {
       isRecording = true;
       Epoch epoch = self.epoch();
@@ -38,12 +44,14 @@ final class TurnRecorder {
     }
   }
 
-  private void write(Source heir, Optional<Versioned> read, Consumer<Optional<Versioned>> done) {
+  private void write(
+      Function<Optional<Source>, Source> heir,
+      Optional<Versioned> read,
+      Consumer<Optional<Versioned>> done) {
     if (read.isPresent()) {
-      context
-          .coordination()
-          .coordinator()
-          .compareAndSet(read.get(), read.get().record().following(heir), done);
+      ClusterRecord found = read.get().record();
+      Source next = heir.apply(Optional.ofNullable(found.source()));
+      context.coordination().coordinator().compareAndSet(read.get(), found.following(next), done);
     } else {
       done.accept(read);
     }

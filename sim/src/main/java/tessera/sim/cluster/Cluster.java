@@ -82,6 +82,7 @@ public final class Cluster {
   private long clusterId;
   private final String namePrefix;
   private @Nullable Cluster partner;
+  private final OneOwner owner = new OneOwner(this);
   private final SeqJumpsOnlyInDoubt doubts = new SeqJumpsOnlyInDoubt(this);
 
   private final OneSchema schemas;
@@ -99,16 +100,16 @@ public final class Cluster {
 
   /** A cluster just after {@code init}, with no node started. */
   public Cluster(World world, Layout layout) {
-    this(world, layout, null);
+    this(world, layout, null, 0);
   }
 
   /** A follower shares its source's network, and the invariants of their one history. */
-  private Cluster(World world, Layout layout, @Nullable Cluster source) {
+  private Cluster(World world, Layout layout, @Nullable Cluster source, int number) {
     this.world = world;
     this.layout = layout;
     partner = source;
-    clusterId = source == null ? CLUSTER_ID : CLUSTER_ID + 1;
-    namePrefix = source == null ? "n" : "f";
+    clusterId = CLUSTER_ID + number;
+    namePrefix = List.of("n", "f", "g").get(number);
     schemas = source == null ? new OneSchema(this) : source.schemas;
     synonyms = source == null ? new OneThesaurus(this) : source.synonyms;
     floors = source == null ? new OneFloor(this) : source.floors;
@@ -168,11 +169,18 @@ public final class Cluster {
 
   /** Machines f1, f2, ... just after {@code init --follow}, with no node started. */
   public Cluster newFollower(Layout own) {
-    var follower = new Cluster(world, own, this);
-    var owner = new OneOwner(this);
+    var follower = new Cluster(world, own, this, 1);
     invariants.add(owner);
     follower.invariants.add(owner);
     partner = follower;
+    return follower;
+  }
+
+  /** Machines g1, g2, ... The first follower stays this cluster's partner. */
+  public Cluster newSecondFollower(Layout own) {
+    var follower = new Cluster(world, own, this, 2);
+    owner.expectAThirdCluster();
+    follower.invariants.add(owner);
     return follower;
   }
 

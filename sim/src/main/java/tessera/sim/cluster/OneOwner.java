@@ -7,8 +7,8 @@ import tessera.store.id.Lineage;
 
 /**
  * Each timeline of a history has one cluster that takes writes, and the next begins only when that
- * cluster has committed that it takes no more. A deposed cluster never goes on, and one of the two
- * is never deposed.
+ * cluster has committed that it takes no more. A deposed cluster never goes on, and one cluster is
+ * never deposed.
  */
 final class OneOwner implements Invariant {
   private record Timeline(long historyId, long number) {}
@@ -16,11 +16,15 @@ final class OneOwner implements Invariant {
   private final Cluster cluster;
   private final Map<Timeline, Long> owners = new HashMap<>();
   private final Map<Timeline, Long> newestSeqs = new HashMap<>();
-  private long deposedId;
-  private long deposedSeq;
+  private final Map<Long, Long> deposedSeqs = new HashMap<>();
+  private int clusters = 2;
 
   OneOwner(Cluster cluster) {
     this.cluster = cluster;
+  }
+
+  void expectAThirdCluster() {
+    clusters = 3;
   }
 
   @Override
@@ -28,17 +32,16 @@ final class OneOwner implements Invariant {
     Store store = machine.store();
     long own = store.identity().clusterId();
     long seq = store.snapshots().newestSeq();
-    if (store.lineage().role() == Lineage.Role.DEPOSED && own != deposedId) {
-      if (deposedId != 0) {
-        throw cluster.stuck("both clusters are deposed");
+    if (store.lineage().role() == Lineage.Role.DEPOSED) {
+      deposedSeqs.putIfAbsent(own, seq);
+      if (deposedSeqs.size() == clusters) {
+        throw cluster.stuck((clusters == 2 ? "both" : "all") + " clusters are deposed");
       }
-      deposedId = own;
-      deposedSeq = seq;
     }
     if (!store.lineage().takesWrites() || store.config().isEmpty()) {
       return;
     }
-    if (own == deposedId && seq > deposedSeq) {
+    if (seq > deposedSeqs.getOrDefault(own, Long.MAX_VALUE)) {
       throw cluster.stuck("%s takes a write after its cluster was deposed".formatted(machine));
     }
     var timeline = new Timeline(store.historyId(), store.lineage().timeline());

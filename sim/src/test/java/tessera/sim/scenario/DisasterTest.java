@@ -189,12 +189,12 @@ class DisasterTest extends FollowerScenario {
     assertThat(cluster.await(cluster.put(p, "early"))).isInstanceOf(WriteOutcome.Saved.class);
     assertThat(cluster.await(cluster.put(p, "late"))).isInstanceOf(WriteOutcome.Saved.class);
 
-    assertThat(keptMillisOf("early")).as("the time vouched for").isZero();
+    assertThat(keptMillisOf(cluster, "early")).as("the time vouched for").isZero();
     cluster.runFor(ofSeconds(1));
     cut.lift();
     awaitDeposed();
     cluster.runFor(ofSeconds(2));
-    assertThat(keptMillisOf("late"))
+    assertThat(keptMillisOf(cluster, "late"))
         .as("the time vouched for")
         .isBetween(1_000L, Duration.ofNanos(world.nanos() - triedNanos).toMillis() - 1_000);
   }
@@ -207,7 +207,7 @@ class DisasterTest extends FollowerScenario {
 
     assertThat(requireNonNull(ask(cluster, SOURCE_IS_GONE).loss()).isSourceDeposed()).isTrue();
     cluster.runFor(ofSeconds(2));
-    assertThat(keptMillisOf("any")).isPositive();
+    assertThat(keptMillisOf(cluster, "any")).isPositive();
   }
 
   @Test
@@ -285,12 +285,5 @@ class DisasterTest extends FollowerScenario {
     var _ = follower.primary().call(Service::promote);
     awaitSent("the source has let go", across(FollowMessage.Released.class));
     return drop(link);
-  }
-
-  private long keptMillisOf(String key) {
-    var refusal =
-        (WriteOutcome.Refused) cluster.await(cluster.primary().call(node -> node.settle(key)));
-    assertThat(refusal.remembered()).isTrue();
-    return requireNonNull(refusal.keysKeptMillis(), "the time vouched for");
   }
 }

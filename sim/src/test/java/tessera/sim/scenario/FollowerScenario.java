@@ -1,6 +1,7 @@
 package tessera.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -28,6 +29,7 @@ import tessera.store.id.Lineage;
 import tessera.store.id.Lineage.Role;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
+import tessera.store.write.WriteOutcome;
 
 /**
  * A cluster and its follower, 70 ms apart. A parameterized subclass sets the number of partitions.
@@ -135,6 +137,12 @@ abstract class FollowerScenario extends Scenario {
     cluster.await(
         "the old region has said that it is deposed",
         () -> lineageOf(cluster).succession().rivals().isEmpty());
+  }
+
+  static long keptMillisOf(Cluster side, String key) {
+    var refusal = (WriteOutcome.Refused) side.await(side.primary().call(node -> node.settle(key)));
+    assertThat(refusal.remembered()).isTrue();
+    return requireNonNull(refusal.keysKeptMillis(), "the time vouched for");
   }
 
   void swap() {

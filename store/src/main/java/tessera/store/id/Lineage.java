@@ -14,7 +14,8 @@ import org.apache.lucene.store.DataOutput;
  * @param turn the record in the owner's ordering log that last opened or fenced it. A cluster that
  *     has released a fence names that.
  * @param heir the cluster id of the follower for which {@code turn} is a fence, or 0 if it is none
- * @param sourcePartitions those of the owner, if that is another cluster, or else 0
+ * @param sourcePartitions those of the owner, if that is another cluster, or else 0. A deposed
+ *     cluster keeps what it had.
  */
 public record Lineage(
     Role role,

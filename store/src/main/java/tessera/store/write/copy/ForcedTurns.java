@@ -107,7 +107,7 @@ final class ForcedTurns implements ForcedPromotion {
     }
   }
 
-  /** It keeps its own history, with all its seqs. */
+  /** It keeps its own history, with all its seqs, and the sign that another was the owner. */
   private void depose(Lineage own, Lineage by) {
     turns.log(
         new Lineage(
@@ -117,7 +117,7 @@ final class ForcedTurns implements ForcedPromotion {
             own.follows() ? offsetTo(lastTokenEpoch()) : own.epochOffset(),
             tail.nextId(),
             0,
-            0,
+            own.sourcePartitions(),
             by.succession().withRivals(List.of())));
   }
 
