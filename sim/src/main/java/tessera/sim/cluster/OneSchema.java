@@ -28,7 +28,13 @@ final class OneSchema implements Invariant.OfStandings {
   @Override
   public void afterTask(Machine machine) {
     Config config = machine.store().config().orElse(null);
-    if (config == null || forced) {
+    if (config == null) {
+      return;
+    } else if (forced) {
+      // A re-index that was under way goes on, and the checker must hear of the seq that it takes.
+      if (bySeq.ceilingKey(config.schemaSince()) == null) {
+        bySeq.put(config.schemaSince(), config.schema());
+      }
       return;
     }
     Map.Entry<Long, String> before = bySeq.lowerEntry(config.schemaSince());
