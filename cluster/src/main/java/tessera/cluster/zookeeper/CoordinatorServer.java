@@ -45,6 +45,8 @@ public final class CoordinatorServer implements AutoCloseable {
   /** How long a follower that answers pings may take to sync a proposal. */
   private static final int ACKNOWLEDGEMENT_MILLIS = 30_000;
 
+  private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(30);
+
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
           // A frozen leader is replaced in a second.
@@ -208,6 +210,7 @@ public final class CoordinatorServer implements AutoCloseable {
       }
     }
     first.runner.join();
+    awaitRelease(ports(options.self()));
     // It may have copied an ensemble's data meanwhile.
     if (first.isEmpty()) {
       markAsNew(options.data);
@@ -217,6 +220,24 @@ public final class CoordinatorServer implements AutoCloseable {
             new Options(
                 options.id, options.ensemble, options.data, /* isNew= */ false, options.tls))) {
       var _ = server.awaitFounding(options.data.resolve("new"));
+    }
+  }
+
+  /** With TLS, ZooKeeper closes its listener only after it says that it has stopped. */
+  private static void awaitRelease(List<Address> ports) throws IOException, InterruptedException {
+    long giveUpAt = System.nanoTime() + RELEASE_PATIENCE.toNanos();
+    while (true) {
+      try {
+        for (Address port : ports) {
+          port.requireFree();
+        }
+        return;
+      } catch (IOException taken) {
+        if (System.nanoTime() - giveUpAt > 0) {
+          throw taken;
+        }
+        Thread.sleep(Duration.ofMillis(50));
+      }
     }
   }
 
