@@ -93,3 +93,7 @@ In `CommandLineIT` an idle primary was silent for 4 s at its first write, and wa
 | The idle priority does not protect a core's other half, nor a machine that its host slows as a whole. | Clusters start only once the other jobs have all started and the machine is under 60% busy, or those jobs are done. |
 
 A cluster of three nodes costs 32 s of processor time to start, and half a core while it idles, since its heartbeats are still interpreted. With the first compiler alone, and threads for four cores, that was 24 s. We kept the nodes' real options, and gave that one to Kafka's JVMs.
+
+With those mends, `116849d9` took 45 min 37 s on 32 fast cores, of which the build took 151 s and the campaigns 904 s. 9,362 tests passed, and no test of a cluster starved. The three failures were a checker's mistake on one seed, and [the chart's two rehearsals](kubernetes.md).
+The aim of 30 minutes is missed: the clusters take about 28, with the machine often under half busy.
+A model that wrote none of them read the changes to `ServesWithinLag`, `Standings`, `PinsTest`, `Comparison.clear` and `ExportEndingsTest`, and accepted them.
