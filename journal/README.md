@@ -265,6 +265,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 
 ## Reports of runs
 
+- [The third comparison of 0.6.0 with 0.5.0](runs/third-comparison-with-0.5.0.md)
 - [An independent check of the upgrade to 0.6.0](runs/upgrade-check-0.6.0.md)
 - [400M listings on separate machines](runs/four-hundred-million.md)
 - [38M listings in four partitions, on one machine](runs/partitions-on-one-machine.md)
