@@ -82,7 +82,7 @@ It was left out, since it changes the simulator's draws, and two scenarios then 
 `PinsTest.nodesThatAreShortOfHeap…` failed with five of eight other seeds without the patch, in two ways:
 
 - It expected one unread snapshot to be evicted, which could be one of the evenly spaced states that are kept. It now takes two in a row.
-- **Not mended:** up to 32 spaced states go last, after even a snapshot that another node is reading. With the test's 1 MB they can fill the allowance, and the other nodes then answer `too_stale` for it. Two of nine seeds still show that.
+- **[Mended later](bugs/spaced-states-crowd-out-reads.md):** up to 32 spaced states go last, after even a snapshot that another node is reading. With the test's 1 MB they can fill the allowance, and the other nodes then answer `too_stale` for it. Two of nine seeds still show that.
   Letting read snapshots go last would lose the spaced ones under a flood of cursors, so the cure may be to thin those out first.
 
 ## The slow second after a large merge

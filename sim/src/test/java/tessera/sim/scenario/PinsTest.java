@@ -170,6 +170,10 @@ class PinsTest extends Scenario {
 
   @Test
   void nodesThatAreShortOfHeapKeepWhatAnotherNodeHasReadWithinTheLease() {
+    playSeeds(8, this::readOnOneNodeWhileAllAreShortOfHeap);
+  }
+
+  private void readOnOneNodeWhileAllAreShortOfHeap() {
     Layout layout = Layout.of(6).with(new Limits(ofSeconds(5), ofSeconds(15), FOR_EVER, 0, 1));
     start(layout.with(layout.tuning().withSnapshotHeapBytes(1 << 20)));
     Machine leaf = leaf();

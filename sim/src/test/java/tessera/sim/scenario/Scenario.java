@@ -76,8 +76,9 @@ abstract class Scenario implements AutoCloseable {
   /** Long enough for any takeover that could happen. */
   static final Duration A_WHILE = ofSeconds(12);
 
-  final World world =
-      new World(Long.getLong("seed", 1), Boolean.getBoolean("trace") ? System.out::println : null);
+  private static final long SEED = Long.getLong("seed", 1);
+
+  World world = worldOf(SEED);
 
   Cluster cluster;
 
@@ -89,6 +90,24 @@ abstract class Scenario implements AutoCloseable {
   Machine r;
 
   private int batches;
+
+  private static World worldOf(long seed) {
+    return new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
+  }
+
+  /** Plays a script that starts its own cluster in so many worlds, one after another. */
+  void playSeeds(int count, Runnable script) {
+    for (long seed = SEED; seed < SEED + count; seed++) {
+      world.close();
+      world = worldOf(seed);
+      batches = 0;
+      try {
+        script.run();
+      } catch (AssertionError failure) {
+        throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
+      }
+    }
+  }
 
   @AfterEach
   @Override
