@@ -45,6 +45,7 @@ Three quarters of what is left is in the trees and their leaves, and the rest ma
 
 A cap "on a page" could be applied to whatever follows a cursor, but then the hits that it passed over are lost. Here the composed order is a permutation of the first `depth` hits that depends on no cursor.
 Each page works it out from the start, as `distinct` does, and reads only as far as it must. A hit's first key is its new index. `DistinctSequence` had to learn to go on from the middle of a round.
+That held only within one snapshot, so a cursor [now carries the hits that were shown](bugs/composed-pages-skip-with-newest.md).
 
 A cap that never gives way would have to read every match of a query that one seller owns. So it looks 200 deep.
 

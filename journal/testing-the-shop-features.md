@@ -9,7 +9,7 @@ A model that wrote none of these read their code and tried them on real processe
 | A write by `words` selected another date, range or code, half of an Arabic number, or another Arabic word | [Mended](bugs/regrouped-code-deletes-listing.md) |
 | `undefined` widened a JavaScript client's write, and `after: null` gave stale reads | [Mended](bugs/undefined-widens-a-write.md) |
 | Two valid rules together got a search refused | [Mended](bugs/rules-together-refuse-searches.md) |
-| With `newest`, a page under `spread` or positions skips an unchanged listing if an earlier one was deleted | **Not mended.** The manual now says so. |
+| With `newest`, a page under `spread` or positions skips an unchanged listing if an earlier one was deleted | [Mended later](bugs/composed-pages-skip-with-newest.md) |
 
 The cursor of a composed page holds an index. We thought of finding its listing again in the new order, and going on from there. Pages would then no longer start where `spread`'s runs do,
 so a page could pass its cap, and a paid slot could move, repeat or be skipped. It also fails when that listing is the one that changed. It was not built.

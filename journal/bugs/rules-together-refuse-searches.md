@@ -10,4 +10,4 @@
 
 **Test.** `OwnRankingTest.rulesThatAreTooMuchTogetherAddWhatFits` failed before.
 
-**What is left.** Filters can still be too much together. A rule with `near` gets a search refused that sorts by its own distance, for having two centres.
+**What was left.** Filters could still be too much together, and a rule with `near` got a search refused that sorted by its own distance. Both were [mended later](rule-takes-the-centre.md).

@@ -21,6 +21,13 @@ public final class Ranking {
   /** The preset that is built in. A stored one may build on it. */
   public static final String SHOPPER = "shopper";
 
+  /**
+   * A search's member, which is true or false as it is sent. Where rules apply it becomes the list
+   * of their filters, which are kept apart so that they take neither the limits nor the centre of
+   * its own.
+   */
+  public static final String RULES = "rules";
+
   /** The members of a search that only {@code "sort": "relevance"} takes. */
   public static final List<String> SCORING_MEMBERS =
       List.of("window", "weights", "boosts", "candidates", "scores", "score");
@@ -46,12 +53,13 @@ public final class Ranking {
    * Call it once for a search, since rules would add their members again.
    */
   public JsonNode spellOut(JsonNode search) {
+    requireNoRuleFilters(search);
     if (entries.isEmpty() || !search.isObject()) {
       return search;
     }
     JsonNode preset = preset(search.path("preset").stringValue(SHOPPER));
     JsonNode full = preset == null ? search : withPreset(search, preset);
-    if (!hasRules || !full.path("q").isString() || !full.path("rules").booleanValue(true)) {
+    if (!hasRules || !full.path("q").isString() || !full.path(RULES).booleanValue(true)) {
       return full;
     }
     List<JsonNode> applying = rules().setOffBy(full.get("q").stringValue());
@@ -61,6 +69,13 @@ public final class Ranking {
     ObjectNode ruled = Json.MAPPER.createObjectNode().setAll(full.asObject());
     Rules.addTo(ruled, applying, isScored(full));
     return ruled;
+  }
+
+  /** Takes the members that a client has sent, or a preset's. */
+  public static void requireNoRuleFilters(JsonNode members) {
+    if (members.path(RULES).isArray()) {
+      throw INVALID_REQUEST.because(RULES + ": must be true or false");
+    }
   }
 
   /**

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tessera.index.Json;
 import tessera.index.text.Plurals;
@@ -84,34 +83,31 @@ final class Rules {
 
   /** Changes none of the search's values in place, since other searches may share them. */
   static void addTo(ObjectNode search, Collection<JsonNode> rules, boolean isScored) {
+    ArrayNode filters = search.arrayNode();
     for (JsonNode rule : rules) {
-      append(search, "pinned", rule.path("pinned"), ListLimits::allow);
+      append(search, "pinned", rule.path("pinned"));
       for (String member : isScored ? SCORING : List.<String>of()) {
-        append(search, member, rule.path(member), ListLimits::allow);
+        append(search, member, rule.path(member));
       }
-      if (rule.hasNonNull(FILTER)
-          && (!search.hasNonNull(FILTER) || search.get(FILTER).isObject())) {
-        ObjectNode filter = search.objectNode();
-        search.path(FILTER).forEachEntry(filter::set);
-        append(filter, "$and", search.arrayNode().add(rule.get(FILTER)), _ -> true);
-        search.set(FILTER, filter);
+      if (rule.hasNonNull(FILTER)) {
+        filters.add(rule.get(FILTER));
       }
     }
+    search.set(Ranking.RULES, filters);
   }
 
   /**
    * A member that is no list is left to be refused. Each rule is valid by itself, but no shopper is
    * to be refused for setting off several, so the first entry that does not fit ends its list.
    */
-  private static void append(
-      ObjectNode object, String member, JsonNode further, Predicate<JsonNode> fits) {
+  private static void append(ObjectNode object, String member, JsonNode further) {
     if (!further.isEmpty() && (!object.hasNonNull(member) || object.get(member).isArray())) {
       ArrayNode both = object.arrayNode();
       object.path(member).forEach(both::add);
       object.set(member, both);
       for (JsonNode entry : further) {
         both.add(entry);
-        if (!fits.test(object)) {
+        if (!ListLimits.allow(object)) {
           both.remove(both.size() - 1);
           return;
         }

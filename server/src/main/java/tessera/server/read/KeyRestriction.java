@@ -47,7 +47,6 @@ final class KeyRestriction {
           "ignore_own_filter",
           "points",
           "params",
-          "rules",
           "values",
           "positions",
           "max",
@@ -113,7 +112,7 @@ final class KeyRestriction {
     switch (name) {
       case "q", "explain", "suggest" -> searched.forEach(this::requireVisible);
       case "in" -> checkEach(value, this::requireVisible);
-      case "scope", "filter", "exclude" -> checkFilter(value);
+      case "scope", "filter", "exclude", "rules" -> checkFilter(value);
       case "fields" -> checkEach(value, this::requireVisible);
       case "field", "distinct", "highlight", "boosts", "candidates", "spread" ->
           checkEach(value, this::checkFieldOrAttribute);

@@ -51,7 +51,8 @@ class KeyRestrictionTest {
         "{'boosts':[{'field':'seller','values':{'a':1}}]}",
         "{'spread':{'field':'seller','max':1}}",
         "{'candidates':[{'filter':{'stock':1},'positions':[1]}]}",
-        "{'a_later_member':1}"
+        "{'a_later_member':1}",
+        "{'rules':[{'stock':1}]}"
       })
   void whatReadsAnotherFieldIsRefused(String search) {
     assertThatThrownBy(() -> restricted(search, "title", "price", "popularity"))

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.index.schema.Schema;
@@ -20,24 +21,53 @@ record Composing(JsonNode request, Schema schema) {
     return request.has("spread") || positions().stream().anyMatch(position -> position > 0);
   }
 
-  /** Takes all the hits in their order, and gives each of the first its new index. */
-  List<Placed> compose(List<Placed> hits) {
+  static List<Placed> less(List<String> shown, List<Placed> hits) {
+    Set<String> ids = Set.copyOf(shown);
+    return hits.stream().filter(hit -> !ids.contains(hit.id())).toList();
+  }
+
+  /** What {@link Place#shown} is after a page, which was taken from some hits in their order. */
+  static List<String> shownAfter(List<String> shown, List<Placed> page, List<Placed> from) {
+    if (page.isEmpty() || page.getLast().index() != Placed.UNMOVED) {
+      return Stream.concat(shown.stream(), page.stream().map(Placed::id)).toList();
+    }
+    List<String> ids = from.stream().map(Placed::id).toList();
+    List<String> passed = ids.subList(0, ids.indexOf(page.getLast().id()));
+    return shown.stream().filter(id -> !passed.contains(id)).toList();
+  }
+
+  /**
+   * Takes all the hits in their order. It leaves out the shown ones, which have had the first
+   * places, and gives each of the next its new index.
+   */
+  List<Placed> compose(List<Placed> all, List<String> shown) {
+    List<Placed> hits = less(shown, all);
     List<Integer> positions = positions();
     int depth =
         Math.max(
             request.has("spread") ? request.at("/spread/depth").asInt(200) : 0,
             positions.stream().reduce(0, Math::max) + positions.size());
-    List<Placed> left = new ArrayList<>(hits.subList(0, Math.min(depth, hits.size())));
-    List<Placed> pinned = left.stream().filter(hit -> hit.pin() != Placed.UNPINNED).toList();
-    left.subList(0, pinned.size()).clear();
-    TreeMap<Integer, Placed> byPlace = new TreeMap<>();
+    List<Placed> left = new ArrayList<>(hits.stream().limit(depth - shown.size()).toList());
+    List<Placed> pinned = all.stream().filter(hit -> hit.pin() != Placed.UNPINNED).toList();
+    TreeMap<Integer, Placed> asked = new TreeMap<>();
     Stream.concat(
             pinned.stream().filter(hit -> positions.get(hit.pin()) > 0),
             pinned.stream().filter(hit -> positions.get(hit.pin()) == 0))
-        .forEach(hit -> byPlace.put(firstFree(positions.get(hit.pin()) - 1, byPlace), hit));
+        .forEach(hit -> asked.put(firstFree(positions.get(hit.pin()) - 1, asked), hit));
+    TreeMap<Integer, Placed> byPlace = new TreeMap<>();
+    asked.forEach(
+        (place, hit) -> {
+          if (left.removeIf(other -> other.id().equals(hit.id()))) {
+            byPlace.put(firstFree(Math.max(place, shown.size()), byPlace), hit);
+          }
+        });
     // Those that came in though the cap was reached do not count.
     TreeMap<Integer, Placed> counted = new TreeMap<>(byPlace);
-    for (int place = 0; !left.isEmpty(); place++) {
+    all.stream()
+        .limit(depth)
+        .filter(hit -> shown.contains(hit.id()))
+        .forEach(hit -> counted.put(shown.indexOf(hit.id()), hit));
+    for (int place = shown.size(); !left.isEmpty(); place++) {
       place = firstFree(place, byPlace);
       int allowed = firstAllowed(left, place, counted);
       byPlace.put(place, left.remove(Math.max(allowed, 0)));
@@ -46,7 +76,7 @@ record Composing(JsonNode request, Schema schema) {
       }
     }
     List<Placed> composed = new ArrayList<>();
-    byPlace.values().forEach(hit -> composed.add(hit.at(composed.size())));
+    byPlace.values().forEach(hit -> composed.add(hit.at(shown.size() + composed.size())));
     composed.addAll(hits.subList(composed.size(), hits.size()));
     return composed;
   }

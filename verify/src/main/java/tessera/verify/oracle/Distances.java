@@ -1,7 +1,11 @@
 package tessera.verify.oracle;
 
+import static tessera.verify.oracle.StoredRankings.OWN_FILTER;
+import static tessera.verify.oracle.StoredRankings.RULE_FILTERS;
+
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tools.jackson.databind.JsonNode;
@@ -32,16 +36,30 @@ final class Distances {
     return BigDecimal.valueOf(Math.round(2 * Math.atan2(difference, sum) * EARTH_RADIUS_METRES), 3);
   }
 
-  /** The centre that the last of some filters names for a field. */
-  static JsonNode centreIn(List<JsonNode> filters, Field field) {
-    for (JsonNode filter : filters.reversed()) {
-      JsonNode nested = centreIn(List.copyOf(filter.path("$and").values()), field);
-      JsonNode centre = nested.isMissingNode() ? filter.path(field.name()).path("near") : nested;
-      if (!centre.isMissingNode()) {
-        return centre;
-      }
-    }
-    return MissingNode.getInstance();
+  /**
+   * The centre of a list's own filter, or else of the search's filter or scope. If that is not just
+   * one, it is that of the first rule which has just one.
+   */
+  static JsonNode centreOf(JsonNode request, JsonNode ofList, Field field) {
+    JsonNode own = request.path(request.has(OWN_FILTER) ? OWN_FILTER : "filter");
+    Stream<List<JsonNode>> named =
+        Stream.of(ofList, own, request.path("scope"))
+            .map(filter -> centresIn(filter, field).toList())
+            .filter(centres -> !centres.isEmpty());
+    List<JsonNode> first = named.findFirst().orElse(List.of());
+    return Stream.concat(
+            Stream.of(first),
+            request.path(RULE_FILTERS).valueStream().map(rule -> centresIn(rule, field).toList()))
+        .filter(centres -> centres.stream().distinct().count() == 1)
+        .map(List::getFirst)
+        .findFirst()
+        .orElse(first.isEmpty() ? MissingNode.getInstance() : first.getLast());
+  }
+
+  private static Stream<JsonNode> centresIn(JsonNode filter, Field field) {
+    return Stream.concat(
+        filter.path(field.name()).optional("near").stream(),
+        filter.path("$and").valueStream().flatMap(part -> centresIn(part, field)));
   }
 
   private static double[] directionOf(JsonNode point) {

@@ -60,7 +60,9 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
     List<String> keys = Json.values(sorted.path("sort")).stream().map(JsonNode::asString).toList();
     Comparator<Match> order = (_, _) -> 0;
     for (String key : sorted.has("sort") ? keys : List.of("best_match")) {
-      order = order.thenComparing(by(key, sorted.path("filter")));
+      order =
+          order.thenComparing(
+              by(key, sorted.equals(request) ? Json.object() : sorted.path("filter")));
     }
     return order.thenComparing(Match.RANK_ORDER);
   }
@@ -202,7 +204,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
   }
 
   Comparator<Match> by(String key) {
-    return by(key, request.path("filter"));
+    return by(key, Json.object());
   }
 
   private Comparator<Match> by(String key, JsonNode ownFilter) {
@@ -210,9 +212,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
       return Comparator.comparing(Match::nearness, Nearness.BEST_FIRST);
     }
     Field field = schema.field(key.substring(0, key.lastIndexOf(':'))).orElseThrow();
-    JsonNode centre =
-        Distances.centreIn(
-            List.of(request.path("scope"), request.path("filter"), ownFilter), field);
+    JsonNode centre = Distances.centreOf(request, ownFilter, field);
     boolean isPoint = field.type() == FieldType.POINT;
     int direction = key.endsWith(":asc") ? 1 : -1;
     return (a, b) -> {

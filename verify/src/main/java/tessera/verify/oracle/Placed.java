@@ -23,6 +23,10 @@ record Placed(Match match, int pin, @Nullable ObjectNode score, int index) {
     this(match, UNPINNED, null);
   }
 
+  String id() {
+    return match.item().id();
+  }
+
   Placed at(int other) {
     return new Placed(match, pin, score, other);
   }

@@ -122,10 +122,7 @@ final class Scoring {
 
   private @Nullable BigDecimal valueOf(Field field, Item item) {
     return field.type() == FieldType.POINT
-        ? Distances.km(
-            item,
-            field,
-            Distances.centreIn(List.of(request.path("scope"), request.path("filter")), field))
+        ? Distances.km(item, field, Distances.centreOf(request, Json.object(), field))
         : item.number(field);
   }
 

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.text.WordStarts;
@@ -62,32 +61,36 @@ record Search(
     }
     Function<Match, List<Match>> members = hit -> ordering.members(hit, matches);
     Composing composing = new Composing(request, schema);
-    if (!composing.movesHits()) {
-      return after -> page(shown, ordering.comparator(), counts, after, members);
-    }
-    List<Placed> composed =
-        composing.compose(shown.stream().sorted(ordering.comparator()).toList());
-    Comparator<Placed> byIndex =
-        Comparator.comparingInt(Placed::index)
-            .thenComparing(
-                (a, b) -> a.index() == Placed.UNMOVED ? ordering.comparator().compare(a, b) : 0);
-    return after ->
-        after == null || after.lastHit.index() != Placed.UNMOVED
-            ? page(composed, byIndex, counts, after, members)
-            : page(shown, ordering.comparator(), counts, after, members);
+    Comparator<Placed> order = ordering.comparator();
+    boolean isComposed = composing.movesHits();
+    List<Placed> hits = isComposed ? shown.stream().sorted(order).toList() : shown;
+    return after -> {
+      List<String> earlier = after == null ? List.of() : after.shown;
+      Placed place =
+          after != null && after.lastHit.index() == Placed.UNMOVED ? after.lastHit : null;
+      Stream<Placed> rest =
+          hits.stream().filter(hit -> place == null || order.compare(hit, place) > 0);
+      int offset = after == null ? request.path("offset").asInt(0) : 0;
+      int count = offset + request.path("limit").asInt(DEFAULT_LIMIT);
+      if (!isComposed) {
+        return page(first(count, order, rest), offset, counts, List.of(), members);
+      }
+      List<Placed> all = rest.toList();
+      List<Placed> taken =
+          (place != null ? Composing.less(earlier, all) : composing.compose(all, earlier))
+              .stream().limit(count).toList();
+      return page(taken, offset, counts, Composing.shownAfter(earlier, taken, all), members);
+    };
   }
 
   private Page page(
-      List<Placed> shown,
-      Comparator<Placed> order,
+      List<Placed> withOffset,
+      int offset,
       ObjectNode counts,
-      @Nullable Place after,
+      List<String> shown,
       Function<Match, List<Match>> members) {
     int limit = request.path("limit").asInt(DEFAULT_LIMIT);
-    int offset = after == null ? request.path("offset").asInt(0) : 0;
-    Stream<Placed> rest =
-        shown.stream().filter(match -> after == null || order.compare(match, after.lastHit) > 0);
-    List<Placed> hits = first((long) offset + limit, order, rest).stream().skip(offset).toList();
+    List<Placed> hits = withOffset.stream().skip(offset).toList();
 
     ObjectNode answer = Json.object();
     answer.putArray("hits").addAll(hits.stream().map(hit -> asHit(hit.match())).toList());
@@ -108,7 +111,9 @@ record Search(
     Highlights highlights = new Highlights(request, schema, selection, items);
     boolean full = limit > 0 && hits.size() == limit;
     return new Page(
-        answer.setAll(counts), full ? new Place(hits.getLast(), began) : null, highlights::faultIn);
+        answer.setAll(counts),
+        full ? new Place(hits.getLast(), began, shown) : null,
+        highlights::faultIn);
   }
 
   /** The members that every page shares. */

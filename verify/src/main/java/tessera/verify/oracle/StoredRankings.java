@@ -15,6 +15,11 @@ final class StoredRankings {
   /** Under this member a search is given the models. */
   static final String MODELS = "$models";
 
+  /** Under these, its own filter and the rules' filters, all of which {@code filter} has too. */
+  static final String OWN_FILTER = "$filter";
+
+  static final String RULE_FILTERS = "$rules";
+
   private static final List<String> OF_RELEVANCE =
       List.of("score", "scores", "window", "weights", "boosts", "candidates");
 
@@ -70,6 +75,8 @@ final class StoredRankings {
           .forEach(each -> search.withArrayProperty(list).add(each));
     }
     if (rule.has("filter")) {
+      search.putIfAbsent(OWN_FILTER, search.withObjectProperty("filter").deepCopy());
+      search.withArrayProperty(RULE_FILTERS).add(rule.get("filter"));
       search.withObjectProperty("filter").withArrayProperty("$and").add(rule.get("filter"));
     }
   }

@@ -3,9 +3,13 @@ package tessera.verify.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
 import tessera.index.ranking.EntryKind;
 import tessera.index.schema.Schema;
@@ -13,7 +17,10 @@ import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.config.Limits;
+import tessera.store.read.Snapshot;
+import tessera.verify.oracle.Json;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Formulas, presets, rules and composed pages, on listings few enough to work out the answers. */
 class OwnRankingTest extends ShopFixture {
@@ -85,6 +92,100 @@ class OwnRankingTest extends ShopFixture {
         .containsExactly("b", "big0", "lamp", "big1", "c", "big10");
   }
 
+  /** Between any two pages, a hit that was shown is deleted, or some listings come before all. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'spread':{'field':'seller','max':2}",
+        "'spread':{'field':'seller','max':2,'per':5,'depth':24}",
+        "'spread':{'field':'seller','max':1,'depth':30},'sort':'price:asc','distinct':'brand'",
+        "'pinned':[{'id':'lamp','position':20},{'id':'b','position':2}]",
+        "'preset':'shopper','window':9,'candidates':[{'sort':'price:asc','positions':[1,11,21]}]"
+      })
+  void composedPagesInNewerSnapshotsShowEachUnchangedListingOnce(String composing) {
+    List<String> unchanged = new ArrayList<>(ids("'q':'chair','limit':200," + composing));
+    ObjectNode search = json("'q':'chair','limit':8," + composing);
+    List<Snapshot> snapshots = new ArrayList<>();
+    List<String> shown = new ArrayList<>();
+    byte[] after = null;
+    do {
+      snapshots.add(catalogue.snapshot());
+      Reader.Page page = new Reader().search(snapshots.getLast(), search, after);
+      List<String> ids = Json.parse(page.json()).path("hits").findValuesAsString("id");
+      shown.addAll(ids);
+      after = page.next();
+      if (snapshots.size() % 3 == 0) {
+        putMany(3, snapshots.size() + "new", "'title':'chair','popularity':10,'price':1");
+      } else if (after != null) {
+        unchanged.remove(ids.getFirst());
+        catalogue.apply(
+            Stream.of(RandomChanges.operation("delete", json("").put("id", ids.getFirst()))));
+      }
+    } while (after != null);
+
+    assertThat(shown).doesNotHaveDuplicates().containsAll(unchanged);
+    Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(3);
+    comparison.search(search, snapshots.size(), snapshots.iterator()::next);
+    comparison.check();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 30, 200})
+  void composedPagesOfAnySizeMakeTheOneOrder(int depth) {
+    for (String seller : List.of("d", "e", "f")) {
+      putMany(9, seller, "'title':'stool','popularity':4,'seller':'%s'".formatted(seller));
+    }
+    String pins =
+        "{'id':'a','position':%d},{'id':'b','position':%d},{'id':'d5','position':%2$d},'c'"
+            .formatted(depth + 1, depth);
+    String search =
+        "'q':'stool','spread':{'field':'seller','max':2,'per':7,'depth':%d},'pinned':[%s],'limit':"
+            .formatted(depth, pins);
+    Snapshot snapshot = catalogue.snapshot();
+    for (int limit = 1; limit < 9; limit++) {
+      List<String> shown = new ArrayList<>();
+      byte[] after = null;
+      do {
+        Reader.Page page = new Reader().search(snapshot, json(search + limit), after);
+        shown.addAll(Json.parse(page.json()).path("hits").findValuesAsString("id"));
+        after = page.next();
+      } while (after != null);
+      assertThat(shown).hasSize(30).isEqualTo(ids(search + 50));
+    }
+  }
+
+  @Test
+  void aRuleLeavesTheShopperTheirCentre() {
+    put("far", "'title':'chair','place':[0,3]");
+    put("gone", "'title':'chair','place':[0,4]");
+    catalogue.setRanking(
+        json(
+            "'rules':{'local':{'q':'chair','filter':{'place':{'near':[0,0],'km':400}},"
+                + "'boosts':[{'field':'place','from':400,'to':0,'points':900}]},"
+                + "'other':{'q':'chair','filter':{'place':{'near':[0,9]}}}}"));
+    String nearFar = "{'place':{'near':[0,4]}}";
+    for (String sort : List.of("'sort':'place:asc','explain':['gone'],", "'sort':'relevance',")) {
+      assertThat(ids(CHAIRS + sort + "'filter':" + nearFar)).containsExactly("far", "a");
+      assertThat(ids(CHAIRS + sort + "'scope':" + nearFar)).containsExactly("far", "a");
+      assertThat(ids(CHAIRS + sort + "'rules':true")).containsExactly("a", "far");
+    }
+    String twoCentres = "'filter':{'$and':[%s,{'place':{'near':[0,5]}}]}".formatted(nearFar);
+    assertThat(ids(CHAIRS + "'sort':'relevance'," + twoCentres)).containsExactly("a", "far");
+  }
+
+  @Test
+  void eachRulesFilterHasTheLimitsToItself() {
+    String most = "{'$and':[{'seller':['a','b']}%s]}".formatted(",{'$not':{'id':1}}".repeat(499));
+    String deepest = "{'$not':".repeat(16) + "{'seller':['b','c']}" + "}".repeat(16);
+    catalogue.setRanking(
+        json(
+            "'rules':{'most':{'q':'chair','filter':%s},'deep':{'q':'chair','filter':%s}}"
+                .formatted(most, deepest)));
+    assertThat(ids(CHAIRS + "'filter':" + most)).containsExactly("b");
+    assertThatThrownBy(() -> Reader.parse(json("'rules':[{}]"), catalogue.snapshot().index()))
+        .hasMessage("rules: must be true or false");
+  }
+
   @Test
   void aPresetAndARuleChangeTheSameRequest() {
     String search = CHAIRS + "'preset':'arm','params':{'unused':1}";
@@ -133,6 +234,7 @@ class OwnRankingTest extends ShopFixture {
     assertNotStored("'models':{'cheap':null}", stored, "presets.p: score: no model \"cheap\"");
     assertNotStored("'presets':{'q':{'score':'sold'}}", stored, "presets.q: score: field \"sold\"");
     assertNotStored("'presets':{'q':{'preset':'p'}}", stored, "presets.q: preset: may only be");
+    assertNotStored("'presets':{'q':{'rules':[{}]}}", stored, "presets.q: rules: must be true");
     assertNotStored("'presets':{'shopper':{}}", stored, "presets: the name \"shopper\" must be");
     assertNotStored("'rules':{'r':{'pinned':['a']}}", stored, "rules.r: needs q or contains");
     assertNotStored("'rules':{'r':{'q':'a','boosts':[1]}}", stored, "rules.r: boosts: boost 1");

@@ -12,6 +12,7 @@ import tessera.index.search.relevance.Score;
 import tessera.index.search.request.Composition;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.ShownHits;
 import tessera.index.search.request.SortKey;
 
 /** Builds the sequence that a request asks for, and takes one page of it. */
@@ -28,6 +29,9 @@ public final class Pager<H extends Ranked> {
 
   /** Null unless some of the page may be among the hits that it moves. */
   private final @Nullable Composition composition;
+
+  /** They have the first places, if the page is among those that a composition moves. */
+  private final ShownHits shown;
 
   /** The first of the ordered hits, as far as a composition has read them. */
   private final List<SortedHit<H>> read = new ArrayList<>(0);
@@ -73,11 +77,8 @@ public final class Pager<H extends Ranked> {
             ? null
             : new DistinctSequence<>(ordered, source, new ShownValues(budget));
     // A request is repeated whole with its cursor, which is past the offset already.
-    int skipped = after == null && request.limit > 0 ? request.offset : 0;
-    offset =
-        composition == null || after == null
-            ? skipped
-            : Math.clamp(after.key() + 1, 0, composition.depth());
+    offset = after == null && request.limit > 0 ? request.offset : 0;
+    shown = after == null || request.limit == 0 ? ShownHits.NONE : after.shown();
     count = offset + request.limit;
     counted = request.countHitsUpTo.orElse(-1) + 1;
   }
@@ -87,27 +88,56 @@ public final class Pager<H extends Ranked> {
     List<SortedHit<H>> composed =
         composition == null
             ? null
-            : new PageComposer<>(composition, source, this::firstOfOrder).first(count);
+            : new PageComposer<>(composition, shown, source, this::firstOfOrder).first(count);
     List<SortedHit<H>> hits;
     long distinctTotal = 0;
     if (distinct != null) {
       OptionalLong groups =
           counted > 0 ? source.countGroups(counted, budget) : OptionalLong.empty();
-      hits = distinct.first(count, after, groups.isEmpty() ? counted : 0);
+      hits = distinct.first(count + shown.size(), after, groups.isEmpty() ? counted : 0);
       distinctTotal = groups.orElse(distinct.hitCount());
     } else {
       hits =
           count == 0 || composed != null
               ? List.of()
-              : ordered.first(count, SkippedValues.NONE, after);
+              : ordered.first(count + shown.size(), SkippedValues.NONE, after);
     }
+    ShownHits shownNow = ShownHits.NONE;
     if (request.composition.isPresent()) {
+      List<SortedHit<H>> met = composed != null ? firstOfOrder(0) : hits;
       hits =
-          composed != null ? composed : hits.stream().map(hit -> hit.under(SortKey.LAST)).toList();
+          composed != null
+              ? composed
+              : SortedHit.less(shown, met).stream()
+                  .limit(count)
+                  .map(hit -> hit.under(SortKey.LAST))
+                  .toList();
+      shownNow = hits.isEmpty() ? shown : shownAfter(hits, met);
     }
     List<SortedHit<H>> own = hits.subList(Math.min(offset, hits.size()), hits.size());
     return new Page<>(
-        own, this::scoreOf, distinctTotal, request.members.isEmpty() ? List.of() : membersOf(own));
+        own,
+        this::scoreOf,
+        distinctTotal,
+        request.members.isEmpty() ? List.of() : membersOf(own),
+        shownNow);
+  }
+
+  /**
+   * Past the composed hits, a cursor's place rules out all that come before it. A shown hit that
+   * has not been met is gone, or has been pushed further down.
+   *
+   * @param met the hits of the order that were read for these
+   */
+  private ShownHits shownAfter(List<SortedHit<H>> hits, List<SortedHit<H>> met) {
+    if (!hits.getLast().keys().getFirst().equals(SortKey.LAST)) {
+      return shown.and(hits.stream().map(entry -> entry.hit().id()).toList());
+    }
+    BytesRef last = hits.getLast().hit().id();
+    return shown.size() == 0
+        ? shown
+        : shown.without(
+            met.stream().map(entry -> entry.hit().id()).takeWhile(id -> !id.equals(last)).toList());
   }
 
   private List<SortedHit<H>> firstOfOrder(int wanted) {
@@ -151,7 +181,8 @@ public final class Pager<H extends Ranked> {
         request.composition.isPresent()
             ? request.composition.get().positions().size()
             : request.pins.map(pinned -> pinned.ids().size()).orElse(0);
-    int likely = composition == null ? count : PageComposer.likelyRead(composition, count);
+    int reached = shown.size() + count;
+    int likely = composition == null ? reached : PageComposer.likelyRead(composition, reached);
     if (distinct != null) {
       return new Reach(DistinctSequence.firstRound(likely, after, counted) + pins, null);
     }

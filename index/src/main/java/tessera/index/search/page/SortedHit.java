@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.ShownHits;
 import tessera.index.search.request.SortKey;
 
 /** A hit, with all the keys that put it in a {@link HitSequence}. */
@@ -24,7 +25,12 @@ public record SortedHit<H extends Ranked>(List<SortKey> keys, H hit) {
 
   /** Where the next page of the request with this fingerprint starts. */
   public SearchAfter place(long fingerprint) {
-    return new SearchAfter(fingerprint, keys, hit.rank(), hit.id());
+    return place(fingerprint, ShownHits.NONE);
+  }
+
+  /** The same for a composed page. */
+  public SearchAfter place(long fingerprint, ShownHits shown) {
+    return new SearchAfter(fingerprint, keys, hit.rank(), hit.id(), shown);
   }
 
   /** The same, for use within the search. */
@@ -45,6 +51,13 @@ public record SortedHit<H extends Ranked>(List<SortKey> keys, H hit) {
       }
     }
     return entries.subList(low, entries.size());
+  }
+
+  /** Those of a list that no earlier page has shown. */
+  static <H extends Ranked> List<SortedHit<H>> less(ShownHits shown, List<SortedHit<H>> entries) {
+    return shown.size() == 0
+        ? entries
+        : entries.stream().filter(entry -> shown.indexOf(entry.hit.id()) < 0).toList();
   }
 
   /** The start of a list. */

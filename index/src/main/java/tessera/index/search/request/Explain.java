@@ -14,7 +14,8 @@ import tools.jackson.databind.node.ObjectNode;
  * The listings of which a search is to say why they do or do not match.
  *
  * @param scope no listing outside it is said to exist
- * @param filter for each entry of the search's, by name, the listings for which it holds
+ * @param filter for each entry of the search's, by name, the listings for which it holds. The
+ *     rules' count as part of {@code $and}.
  * @param exclude the same
  */
 public record Explain(
@@ -44,6 +45,12 @@ public record Explain(
       ObjectNode alone = Json.MAPPER.createObjectNode().set(entry.getKey(), entry.getValue());
       List<FilterReader.Entry> read = FilterReader.read(alone, schema, effect);
       each.put(entry.getKey(), Query.of(new Filter(List.of(), read, List.of()), schema));
+    }
+    if (effect == Effect.SHOWS) {
+      Query all = Query.of(new Filter(List.of(), List.of(), List.of()), schema);
+      for (FilterReader.Entry entry : Query.ofRules(body, schema)) {
+        each.put("$and", each.getOrDefault("$and", all).and(entry.condition()));
+      }
     }
     for (FilterReader.Entry entry : typed) {
       each.put(entry.name(), Query.of(new Filter(List.of(), List.of(entry), List.of()), schema));

@@ -52,11 +52,30 @@ final class Filter {
   /** What each of {@code filter}, {@code scope} and {@code exclude} requires by itself. */
   Stream<List<Condition>> requiredByEach() {
     return Stream.of(
-            new Filter(List.of(), filter, List.of()),
+            new Filter(
+                List.of(), filter.stream().filter(entry -> !isOfRule(entry)).toList(), List.of()),
             new Filter(Scopes.withoutTheKeys(scope), List.of(), List.of()),
             scopeAlone(),
             new Filter(List.of(), List.of(), exclude))
         .map(alone -> alone.required);
+  }
+
+  /** The same for each rule's filter, which is no part of that. */
+  Stream<List<Condition>> requiredByEachRule() {
+    return filter.stream()
+        .filter(Filter::isOfRule)
+        .map(entry -> new Filter(List.of(), List.of(entry), List.of()).required);
+  }
+
+  private static boolean isOfRule(Entry entry) {
+    return entry.name().equals(FilterReader.OF_RULE);
+  }
+
+  /** With further entries of {@code filter}. */
+  Filter and(List<Entry> further) {
+    return further.isEmpty()
+        ? this
+        : new Filter(scope, Stream.concat(filter.stream(), further.stream()).toList(), exclude);
   }
 
   boolean hasScope() {
@@ -81,8 +100,7 @@ final class Filter {
   }
 
   Filter and(Condition condition) {
-    Entry entry = new Entry(Integer.MAX_VALUE, "$and", condition);
-    return new Filter(scope, Stream.concat(filter.stream(), Stream.of(entry)).toList(), exclude);
+    return and(List.of(new Entry(Integer.MAX_VALUE, "$and", condition)));
   }
 
   private void require(Condition condition) {

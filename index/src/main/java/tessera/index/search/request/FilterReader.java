@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.ranking.Ranking;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
@@ -17,6 +18,9 @@ import tools.jackson.databind.JsonNode;
 /** Reads one {@code filter} or {@code exclude}, and holds it to the limits. Used once. */
 final class FilterReader {
   static final String MUST_BE_AN_OBJECT = "must be an object that maps fields to values";
+
+  /** The name of an entry that a stored rule has added. */
+  static final String OF_RULE = "$rule";
 
   private static final int MAX_VALUES = 10_000;
   private static final int MAX_CONDITIONS = 500;
@@ -60,9 +64,24 @@ final class FilterReader {
   static Entry readEach(JsonNode list, Schema schema) {
     List<Condition> filters = new ArrayList<>();
     for (JsonNode filter : list) {
-      filters.add(all(read(filter, schema).stream().map(Entry::condition).toList()));
+      filters.add(readWhole(filter, schema));
     }
     return new Entry(Integer.MAX_VALUE, Scopes.PAIR, new Condition.All(filters));
+  }
+
+  /** An entry for each filter that {@link Ranking#RULES} lists. */
+  static List<Entry> readOfRules(JsonNode rules, Schema schema) {
+    if (!rules.isArray()) {
+      var _ = RequestBody.flag(rules);
+    }
+    return rules
+        .valueStream()
+        .map(filter -> new Entry(Integer.MAX_VALUE, OF_RULE, readWhole(filter, schema)))
+        .toList();
+  }
+
+  private static Condition readWhole(JsonNode filter, Schema schema) {
+    return all(read(filter, schema).stream().map(Entry::condition).toList());
   }
 
   private List<Entry> entries(JsonNode filter, int depth) {

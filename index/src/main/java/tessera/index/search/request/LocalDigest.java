@@ -15,10 +15,13 @@ public record LocalDigest(long high, long low) {
   static LocalDigest of(String text) {
     ByteBuffer salted = ByteBuffer.allocate(Long.BYTES + Character.BYTES * text.length());
     salted.putLong(SALT).asCharBuffer().put(text);
+    ByteBuffer digest = ByteBuffer.wrap(sha256().digest(salted.array()));
+    return new LocalDigest(digest.getLong(), digest.getLong());
+  }
+
+  static MessageDigest sha256() {
     try {
-      ByteBuffer digest =
-          ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(salted.array()));
-      return new LocalDigest(digest.getLong(), digest.getLong());
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }

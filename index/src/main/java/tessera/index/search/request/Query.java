@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.index.ranking.Ranking;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -76,17 +77,18 @@ public final class Query {
     wordless = words.isEmpty() && (!text.isBlank() || seeksNearest());
     Filter asked =
         new Filter(
-            operators.within(
-                body.readOnce("scope", schema, null, scope -> Scopes.read(scope, schema))
-                    .orElse(List.of())),
-            body.readOnce("filter", schema, null, entries -> FilterReader.read(entries, schema))
-                .orElse(List.of()),
-            body.readOnce(
-                    "exclude",
-                    schema,
-                    null,
-                    entries -> FilterReader.read(entries, schema, Effect.HIDES))
-                .orElse(List.of()));
+                operators.within(
+                    body.readOnce("scope", schema, null, scope -> Scopes.read(scope, schema))
+                        .orElse(List.of())),
+                body.readOnce("filter", schema, null, entries -> FilterReader.read(entries, schema))
+                    .orElse(List.of()),
+                body.readOnce(
+                        "exclude",
+                        schema,
+                        null,
+                        entries -> FilterReader.read(entries, schema, Effect.HIDES))
+                    .orElse(List.of()))
+            .and(ofRules(body, schema));
     filter = similar.isEmpty() ? asked : similar.get().narrow(asked, schema);
     this.part = part;
     givenAlso = Also.read(body, schema);
@@ -122,6 +124,11 @@ public final class Query {
   static Query of(Filter filter, Schema schema) {
     RequestBody empty = new RequestBody(Json.MAPPER.createObjectNode(), List.of());
     return new Query(new Query(empty, schema, Slice.WHOLE), filter);
+  }
+
+  static List<FilterReader.Entry> ofRules(RequestBody body, Schema schema) {
+    return body.read(Ranking.RULES, rules -> FilterReader.readOfRules(rules, schema))
+        .orElse(List.of());
   }
 
   private static String readText(JsonNode value) {
@@ -218,26 +225,35 @@ public final class Query {
   /**
    * For a point field, the ring from whose centre distances count. Null for any other field.
    *
-   * @param further conditions whose centre goes before the filter's, as that does the scope's
+   * @param further conditions whose centre goes before the filter's, as that does the scope's. If
+   *     the search names no one centre, the first rule that does gives it.
    */
   @Nullable Ring ringOf(Field field, List<Condition> further) {
     if (field.type() != FieldType.POINT) {
       return null;
     }
     Stream<List<Condition>> own = filter.requiredByEach();
-    for (List<Condition> required : Stream.concat(Stream.of(further), own).toList()) {
-      List<Ring> rings = Condition.Near.within(required, field).toList();
-      if (rings.stream().anyMatch(ring -> ring.centre != rings.getLast().centre)) {
-        throw RequestBody.badField(
-            field.name(),
-            "has two centres; keep in filter the one that distances count from, and move the other to scope");
-      }
-      if (!rings.isEmpty()) {
+    List<List<Ring>> named =
+        Stream.concat(
+                ringsByEach(Stream.concat(Stream.of(further), own), field).limit(1),
+                ringsByEach(filter.requiredByEachRule(), field))
+            .toList();
+    for (List<Ring> rings : named) {
+      if (rings.stream().allMatch(ring -> ring.centre == rings.getLast().centre)) {
         return rings.getLast();
       }
     }
     throw RequestBody.badField(
-        field.name(), "needs a centre; add {\"near\": [LATITUDE, LONGITUDE]} for it to filter");
+        field.name(),
+        named.isEmpty()
+            ? "needs a centre; add {\"near\": [LATITUDE, LONGITUDE]} for it to filter"
+            : "has two centres; keep in filter the one that distances count from, and move the other to scope");
+  }
+
+  private static Stream<List<Ring>> ringsByEach(Stream<List<Condition>> filters, Field field) {
+    return filters
+        .map(required -> Condition.Near.within(required, field).toList())
+        .filter(rings -> !rings.isEmpty());
   }
 
   private Condition required() {

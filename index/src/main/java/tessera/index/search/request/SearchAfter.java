@@ -14,8 +14,9 @@ import tessera.index.segment.Segment;
  * holds values and no doc. Encoded, big-endian:
  *
  * <pre>
- * byte  how many sort keys follow
+ * byte  how many sort keys follow, negated if it has {@link ShownHits}
  * long  fingerprint of the query and its order
+ *       if it has those: a short for their number, and a long for each
  *       for each of the last hit's sort keys:
  * long    its value
  * byte    1 if it was of the lower tier, else 0
@@ -34,12 +35,19 @@ public final class SearchAfter implements Comparable<SearchAfter> {
   private final long rank;
   private final BytesRef id;
   private final @Nullable CursorSynonyms synonyms;
+  private final ShownHits shown;
 
   public SearchAfter(long fingerprint, long key, boolean lowerTier, long rank, BytesRef id) {
     this(fingerprint, List.of(new SortKey(key, lowerTier)), rank, id);
   }
 
   public SearchAfter(long fingerprint, List<SortKey> keys, long rank, BytesRef id) {
+    this(fingerprint, keys, rank, id, ShownHits.NONE);
+  }
+
+  public SearchAfter(
+      long fingerprint, List<SortKey> keys, long rank, BytesRef id, ShownHits shown) {
+    this.shown = shown;
     this.fingerprint = fingerprint;
     this.keys = keys;
     this.rank = rank;
@@ -53,6 +61,7 @@ public final class SearchAfter implements Comparable<SearchAfter> {
     keys = place.keys;
     rank = place.rank;
     id = place.id;
+    shown = place.shown;
     this.synonyms = synonyms;
   }
 
@@ -66,10 +75,22 @@ public final class SearchAfter implements Comparable<SearchAfter> {
     return Objects.requireNonNull(synonyms).encodeBefore(encode());
   }
 
-  /** At most 400 bytes, for the request's {@code place} method. The caller adds a checksum. */
+  public ShownHits shown() {
+    return shown;
+  }
+
+  /**
+   * At most 400 bytes and those of {@link #shown}, for the request's {@code place} method. The
+   * caller adds a checksum.
+   */
   public byte[] encode() {
-    ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + KEY_BYTES * keys.size() + id.length);
-    out.put((byte) keys.size()).putLong(fingerprint);
+    int shownBytes = shown.size() == 0 ? 0 : shown.encodedBytes();
+    ByteBuffer out =
+        ByteBuffer.allocate(FIXED_BYTES + shownBytes + KEY_BYTES * keys.size() + id.length);
+    out.put((byte) (shownBytes == 0 ? keys.size() : -keys.size())).putLong(fingerprint);
+    if (shownBytes > 0) {
+      shown.writeTo(out);
+    }
     for (SortKey key : keys) {
       out.putLong(key.value()).put((byte) (key.lowerTier() ? 1 : 0));
     }
@@ -83,20 +104,22 @@ public final class SearchAfter implements Comparable<SearchAfter> {
 
   static SearchAfter decode(byte[] encoded, long fingerprint, int keyCount) {
     ByteBuffer in = ByteBuffer.wrap(encoded);
-    int givenCount = encoded.length == 0 ? 0 : in.get();
+    int givenCount = encoded.length == 0 ? 0 : Math.abs((int) in.get());
     RequestBody.require(
         givenCount > 0 && encoded.length > FIXED_BYTES + KEY_BYTES * givenCount, NO_CURSOR);
     RequestBody.require(
         in.getLong() == fingerprint && givenCount == keyCount,
         "after: is the cursor of another request; q, how it is matched, scope, filter, exclude,"
             + " what orders the hits, distinct and part must not change");
+    ShownHits shown = encoded[0] < 0 ? ShownHits.readFrom(in) : ShownHits.NONE;
+    RequestBody.require(in.remaining() > KEY_BYTES * keyCount + Long.BYTES, NO_CURSOR);
     List<SortKey> keys = new ArrayList<>(keyCount);
     while (keys.size() < keyCount) {
       keys.add(new SortKey(in.getLong(), in.get() != 0));
     }
     long rank = in.getLong();
     BytesRef id = new BytesRef(Arrays.copyOfRange(encoded, in.position(), encoded.length));
-    return new SearchAfter(fingerprint, keys, rank, id);
+    return new SearchAfter(fingerprint, keys, rank, id, shown);
   }
 
   public List<SortKey> keys() {

@@ -158,7 +158,6 @@ public final class SearchRequest {
     composition = Composition.read(body, pins, relevance, limit, schema);
     hasPins =
         pins.isPresent() || (composition.isPresent() && !composition.get().positions().isEmpty());
-    var _ = body.read("rules", RequestBody::flag);
     var _ = ScoreFormula.paramsIn(body);
     keyTypes = schema.analysis().isExtended() ? keyTypesOf(sort) : 0;
     variesByRelease =
@@ -265,7 +264,14 @@ public final class SearchRequest {
    * @throws Refusal if the bytes are no place, or one of another query or sort
    */
   public SearchAfter place(byte[] encoded) {
-    return SearchAfter.decode(encoded, fingerprint(), keyCount());
+    return place(encoded, fingerprint());
+  }
+
+  private SearchAfter place(byte[] encoded, long fingerprint) {
+    SearchAfter place = SearchAfter.decode(encoded, fingerprint, keyCount());
+    int mostShown = composition.isEmpty() ? 0 : composition.get().depth();
+    RequestBody.require(place.shown().size() <= mostShown, SearchAfter.NO_CURSOR);
+    return place;
   }
 
   /**
@@ -283,8 +289,7 @@ public final class SearchRequest {
       requireOrderIgnoresSynonyms();
     }
     byte[] place = Arrays.copyOfRange(encoded, in.position(), encoded.length);
-    return new SearchAfter(
-        SearchAfter.decode(place, SearchAfter.fingerprintIn(place), keyCount()), kept);
+    return new SearchAfter(place(place, SearchAfter.fingerprintIn(place)), kept);
   }
 
   /** Throws unless it can go on under new rules from a cursor that has kept none of the old. */

@@ -45,6 +45,7 @@ public final class StoredSearches {
   /** A search that names a preset says where its shopper is. One that sets off a rule may not. */
   private static ObjectNode asUsed(ObjectNode search, Schema schema) {
     Scopes.requireNoPair(search);
+    Ranking.requireNoRuleFilters(search);
     RequestBody.require(
         search.path("preset").stringValue(Ranking.SHOPPER).equals(Ranking.SHOPPER),
         "preset: may only be \"shopper\"");

@@ -74,7 +74,8 @@ public record SearchResult<H extends Ranked>(
     return hits.isEmpty() || hits.size() < request.limit
         ? Optional.empty()
         : Optional.of(
-            new SearchAfter(page.hits().getLast().place(request.fingerprint()), synonyms.get()));
+            new SearchAfter(
+                page.hits().getLast().place(request.fingerprint(), page.shown()), synonyms.get()));
   }
 
   private void writeScores(List<H> hits, Relevance relevance, JsonOutput out) {
