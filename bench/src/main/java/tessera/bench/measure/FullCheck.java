@@ -1,7 +1,7 @@
 package tessera.bench.measure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -62,7 +62,7 @@ final class FullCheck {
   private final NavigableMap<Long, List<Update>> probesBySeq = new TreeMap<>();
   private final NavigableMap<Long, Supplier<List<Update>>> batchesBySeq = new TreeMap<>();
   private final Reservoir<Read> reads;
-  private long judgingSeconds = Long.MAX_VALUE;
+  private long judgingNanosLeft = Long.MAX_VALUE;
 
   FullCheck(Schema schema, JsonNode synonyms, long listings) {
     this(schema, synonyms, listings, UPDATES_PER_STEP);
@@ -93,7 +93,7 @@ final class FullCheck {
    * that the oracle has not judged in the time given are left out, and not counted as checked.
    */
   synchronized void startAgain(Duration forJudging) {
-    judgingSeconds = forJudging.toSeconds();
+    judgingNanosLeft = forJudging.toNanos();
     reads.clear();
   }
 
@@ -151,21 +151,26 @@ final class FullCheck {
       int perBatch = Math.max(PRODUCTS_PER_BATCH, (int) Math.ceilDiv(count, snapshot - 1));
       Stream<List<Integer>> products =
           IntStream.range(0, count).boxed().gather(Gatherers.windowFixed(perBatch));
-      inParallel(
-              products,
-              some ->
-                  prepare(
-                      snapshot,
-                      some.stream()
-                          .flatMap(product -> history.listingsOf(product, snapshot))
-                          .map(listing -> Update.put(listing.toString()))
-                          .toList()))
-          .forEachOrdered(next -> oracle.apply(next.batch, oracle.seq() + 1));
+      long startNanos = System.nanoTime();
+      progress.accept("giving the oracle the listings of the snapshot " + snapshot);
+      oracle.load(
+          inParallel(
+                  products,
+                  some ->
+                      prepare(
+                          snapshot,
+                          some.stream()
+                              .flatMap(product -> history.listingsOf(product, snapshot))
+                              .map(listing -> Update.put(listing.toString()))
+                              .toList()))
+              .map(Prepared::batch));
       List<Update> probes =
           probesBySeq.headMap(snapshot, true).values().stream().flatMap(List::stream).toList();
       oracle.apply(prepare(snapshot, probes).batch, snapshot);
       oracle.forgetEarlierSnapshots();
-      progress.accept("the oracle has the listings of the snapshot " + snapshot);
+      progress.accept(
+          "the oracle has them after %.0f s"
+              .formatted((double) (System.nanoTime() - startNanos) / 1e9));
     }
 
     Prepared prepare(long seq, List<Update> batch) {
@@ -192,11 +197,15 @@ final class FullCheck {
           due.stream()
               .map(read -> CompletableFuture.supplyAsync(() -> fault(read), judges))
               .toList();
+      long startNanos = System.nanoTime();
       CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new))
-          .completeOnTimeout(null, judgingSeconds, SECONDS)
+          .completeOnTimeout(null, judgingNanosLeft, NANOSECONDS)
           .join();
-      judges.shutdownNow();
+      judgingNanosLeft = Math.max(0, judgingNanosLeft - (System.nanoTime() - startNanos));
       verdicts.stream().filter(Future::isDone).map(CompletableFuture::join).forEach(faults::add);
+      // None may read the oracle while it changes, or take the next run's cores.
+      judges.shutdownNow();
+      judges.close();
       progress.accept(
           "replayed %,d writes, checked %d of %d answers"
               .formatted(updates, faults.size(), reads.stream().count()));

@@ -37,7 +37,7 @@ public final class Run {
   private static final int RETRY_MILLIS = 50;
   private static final int MAX_TRIES = 1_200;
   private static final Duration MAX_WAIT = Duration.ofHours(3);
-  private static final Duration TIME_FOR_ORACLE = Duration.ofSeconds(60);
+  private static final Duration TIME_FOR_ORACLE = Duration.ofSeconds(30);
   private static final int ASKED_AT_ONCE = 64;
   private static final int MOST_IN_PART_ONE_IN = 50;
   private static final int READS_AT_REST = 500;

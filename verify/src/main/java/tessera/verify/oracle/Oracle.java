@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -88,6 +89,8 @@ public final class Oracle {
     }
   }
 
+  private record Holder(int number, Item written) {}
+
   /** The last schema, for which every listing is analysed when it is written. */
   private final Schema last;
 
@@ -113,6 +116,9 @@ public final class Oracle {
   private long firstSeqThatRemembersFilters;
   private boolean isFromFirstRelease;
   private long seq;
+
+  /** During a {@link #load}, those that their terms do not yet know of. */
+  private @Nullable List<Holder> unlisted;
 
   public Oracle(Schema schema) {
     this(schema, Map.of());
@@ -220,6 +226,19 @@ public final class Oracle {
     }
     seq = batchSeq;
     return new Application(batch, floorAt(seq), _ -> {}).outcome();
+  }
+
+  /**
+   * Applies batches of plain lines, each as the next seq. Most of that work is to note who holds
+   * each term, and here all cores share it.
+   */
+  public void load(Stream<Prepared> batches) {
+    List<Holder> holders = new ArrayList<>();
+    unlisted = holders;
+    batches.forEachOrdered(batch -> apply(batch, seq + 1));
+    unlisted = null;
+    holders.parallelStream()
+        .forEach(holder -> forEachTerm(holder.written, term -> term.addShared(holder.number)));
   }
 
   /** Gives the version floor that holds from a seq on, which need not have been reached. */
@@ -735,9 +754,17 @@ public final class Oracle {
     }
     versions.add(seq, result);
     int number = versions.listingNumber;
+    if (unlisted == null) {
+      forEachTerm(written, term -> term.addHolder(number));
+    } else {
+      unlisted.add(new Holder(number, written));
+    }
+  }
+
+  private void forEachTerm(Item written, Consumer<Term> action) {
     Stream.concat(Stream.of(written), unlike.stream().map(schema -> under(schema, written)))
         .flatMap(Item::cells)
-        .forEach(cell -> cell.terms().forEach(term -> term.addHolder(number)));
+        .forEach(cell -> cell.terms().forEach(action));
   }
 
   private @Nullable Item find(long snapshot, String id) {
@@ -798,9 +825,17 @@ public final class Oracle {
     private Stream<Item> live(IntStream numbers) {
       Schema schema = schemaAt(at);
       return numbers
-          .mapToObj(number -> byNumber.get(number).at(at))
+          .mapToObj(this::itemOf)
           .filter(Objects::nonNull)
           .map(item -> under(schema, item));
+    }
+
+    /** One search of millions of listings can take minutes, so an interrupt ends it. */
+    private @Nullable Item itemOf(int number) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new CancellationException();
+      }
+      return byNumber.get(number).at(at);
     }
   }
 }

@@ -21,6 +21,11 @@ final class Term {
     holders[holderCount++] = listingNumber;
   }
 
+  /** The same, beside other threads that do this. */
+  synchronized void addShared(int listingNumber) {
+    addHolder(listingNumber);
+  }
+
   /** The numbers of the listings that ever had any of these. */
   static BitSet holdersOfAny(List<Term> terms) {
     BitSet listingNumbers = new BitSet();

@@ -186,9 +186,14 @@ final class Wording {
 
   /** The further terms of a listing that has these in its headline. */
   List<Term> inHeadline(List<Term> terms) {
-    return headlineTerms.isEmpty()
-        ? List.of()
-        : terms.stream().filter(headlineTerms::containsKey).map(headlineTerms::get).toList();
+    List<Term> further = new ArrayList<>(0);
+    for (int i = 0; i < terms.size() && !headlineTerms.isEmpty(); i++) {
+      Term own = headlineTerms.get(terms.get(i));
+      if (own != null) {
+        further.add(own);
+      }
+    }
+    return further;
   }
 
   /** Takes the query or a synonym, and its words. */

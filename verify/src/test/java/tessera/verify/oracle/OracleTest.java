@@ -3,8 +3,11 @@ package tessera.verify.oracle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +101,29 @@ class OracleTest {
     apply("{'put':{'id':'\uD83D\uDE00'}}\n{'put':{'id':'\uFF21','popularity':-0.0}}");
     assertThat(oracle.export(2, json("{'filter':{'popularity':0},'fields':[]}")))
         .containsExactly(idOnly("4"), idOnly("\uFF21"), idOnly("\uD83D\uDE00"));
+  }
+
+  @Test
+  void aLoadListsEveryHolderOfAWordThatAllShare() {
+    String put = "{'put':{'id':'n%d','title':'shared w%d'}}".replace('\'', '"');
+    oracle.load(
+        IntStream.range(0, 5_000)
+            .mapToObj(n -> oracle.prepare(put.formatted(n, n).getBytes(UTF_8))));
+    apply("{'put':{'id':'later','title':'shared'}}");
+
+    assertThat(oracle.export(oracle.seq(), json("{'q':'shared'}"))).hasSize(5_001);
+    assertThat(ids(oracle.search(oracle.seq(), json("{'q':'w4321'}")))).isEqualTo("n4321");
+  }
+
+  @Test
+  void anInterruptEndsASearch() {
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> oracle.search(oracle.seq(), json("{'q':'kettle'}")))
+          .isInstanceOf(CancellationException.class);
+    } finally {
+      var _ = Thread.interrupted();
+    }
   }
 
   private static ObjectNode idOnly(String id) {
