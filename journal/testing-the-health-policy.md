@@ -15,6 +15,7 @@ The machine had four to ten times as many busy threads as cores, so no time here
 
 The flapping comes from peers whose own turns are now late and now not. Each time they are strained, the slow node must come back, and no rest damps that.
 Keeping it out, as a starved node is, would take away a node that serves reads well just when the others struggle. So that was left. Its place as a standby no longer flaps with it.
+Both follow from the rule that a node moves only beside peers that are fit. So the manual now states them beside that rule, and the README no longer lists them.
 
 ## The runs
 

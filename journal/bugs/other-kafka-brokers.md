@@ -12,7 +12,7 @@
 
 The sink's model now takes leaders away. The last two mends have no test.
 
-## Still open
+## Mended later
 
-A [transaction's marker](marker-fails-patch-sink.md) still looks like a compacted record. We thought of proving that an offset exists by asking for the first record after the previous one's time, since that search also finds markers.
+A [transaction's marker](marker-fails-patch-sink.md) still looked like a compacted record. We thought of proving that an offset exists by asking for the first record after the previous one's time, since that search also finds markers.
 It fails whenever the marker's time is not the greatest so far, so it would make the failure rarer and not end it. It was not built.

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Operation;
 import tessera.client.Tessera;
+import tessera.verify.oracle.Json;
 
 /** The manual's sink, while its topics change under it. */
 @Timeout(600)
@@ -332,7 +333,7 @@ class KafkaTopicIT {
   }
 
   @Test
-  void aFilteredPatchIsNotTakenForACompactedOne() throws Exception {
+  void neitherAFilteredPatchNorATransactionIsTakenForACompactedPatch() throws Exception {
     sink.send(0, 1, "first");
     sink.start();
     sink.awaitRightIndex();
@@ -353,6 +354,43 @@ class KafkaTopicIT {
     }
     sink.ask("PUT", "resume", "");
     sink.awaitRightIndex();
+
+    sink.transact("a0", "committed", true);
+    Sink.await(() -> assertThat(sink.copiedOffset()).as("past the marker").isEqualTo(9));
+    sink.transact("a0", "aborted", false);
+    Sink.await(() -> assertThat(sink.copiedOffset()).as("past the marker").isEqualTo(11));
+    sink.awaitRightIndex();
+  }
+
+  @Test
+  void aFastClockIsToldFromAnOffsetThatWasUsedAgain() throws Exception {
+    long nowMillis = System.currentTimeMillis();
+    sink.send(0, 3, "left out", _ -> nowMillis);
+    sink.send(0, 3, "last", _ -> nowMillis - 60_000);
+    // The index as an earlier reading left it. Kafka now has another record at a2's offset.
+    var id = sink.admin.describeTopics(List.of(TOPIC)).allTopicNames().get().get(TOPIC).topicId();
+    long log = (id.getMostSignificantBits() ^ id.getLeastSignificantBits()) >>> 16;
+    try (Tessera client = sink.connect()) {
+      for (int i = 0; i < 3; i++) {
+        long time = nowMillis - (i < 2 ? 60_000 : 60_001);
+        var origin =
+            Json.object()
+                .put("log", log)
+                .put("offset", 3 + i)
+                .put("time", time)
+                .put("read", time)
+                .put("overrides", true);
+        client.write(
+            List.of(
+                Operation.put(Map.of("id", "a" + i, "title", "last"))
+                    .version(time * 1_000_000)
+                    .withOrigin(origin)));
+      }
+    }
+    sink.start();
+
+    sink.awaitFailure("later offset 5,");
+    assertThat(sink.indexedTitles()).isEqualTo(sink.titles);
   }
 
   @Test

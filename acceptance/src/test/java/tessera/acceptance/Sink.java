@@ -166,6 +166,25 @@ final class Sink implements AutoCloseable {
     }
   }
 
+  /** Gives a listing a title in a transaction, which is committed or aborted. */
+  void transact(String id, String title, boolean commits) throws Exception {
+    Map<String, Object> settings = new HashMap<>(kafka.client());
+    settings.put("transactional.id", "seller");
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      String value = Json.object().put("title", title).toString();
+      producer.send(new ProducerRecord<>(TOPIC, id, value)).get();
+      if (commits) {
+        producer.commitTransaction();
+        titles.put(id, title);
+      } else {
+        producer.abortTransaction();
+      }
+    }
+  }
+
   List<ConsumerRecord<String, String>> read(TopicPartition partition) {
     try (var consumer =
         new KafkaConsumer<>(kafka.client(), new StringDeserializer(), new StringDeserializer())) {

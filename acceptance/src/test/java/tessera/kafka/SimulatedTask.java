@@ -112,6 +112,11 @@ final class SimulatedTask implements Brokers, SinkTaskContext {
   }
 
   @Override
+  public long firstRemoved(TopicPartition partition, long from, long to) {
+    throw new UnsupportedOperationException("no task of this test falls a day behind");
+  }
+
+  @Override
   public Layout layout(String topic) {
     return layoutAtEviction == null ? kafka.layout() : layoutAtEviction;
   }

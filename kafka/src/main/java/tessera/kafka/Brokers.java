@@ -29,6 +29,12 @@ interface Brokers {
       long to,
       Consumer<ConsumerRecord<byte[], byte[]>> action);
 
+  /**
+   * The first offset of a range that Kafka has removed, or else its end. A transaction's marker and
+   * an aborted record are there, though no reader is given them.
+   */
+  long firstRemoved(TopicPartition partition, long from, long to);
+
   Layout layout(String topic);
 
   /** The least of these settings of a topic. Empty unless it is compacted. */

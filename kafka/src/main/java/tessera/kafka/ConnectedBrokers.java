@@ -32,18 +32,23 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.jspecify.annotations.Nullable;
 import tessera.kafka.Checkpoint.End;
 import tessera.kafka.Checkpoint.Layout;
 
@@ -57,6 +62,9 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
 
   /** Belongs to no group. */
   private final Consumer<byte[], byte[]> reader;
+
+  /** Made at the first gap that needs it. */
+  private @Nullable BatchReader batches;
 
   ConnectedBrokers(SinkTaskContext context, SinkConfig connector) {
     consumer = ConnectInternals.consumer(context);
@@ -138,6 +146,21 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
   }
 
   @Override
+  public long firstRemoved(TopicPartition partition, long from, long to) {
+    TopicDescription topic = describe(partition.topic());
+    Node leader =
+        topic.partitions().stream()
+            .filter(each -> each.partition() == partition.partition() && hasLeader(each))
+            .findAny()
+            .orElseThrow(() -> new LeaderNotAvailableException(partition + " has no leader"))
+            .leader();
+    if (batches == null) {
+      batches = new BatchReader(settings, TIMEOUT);
+    }
+    return batches.firstRemoved(leader, new TopicIdPartition(topic.topicId(), partition), from, to);
+  }
+
+  @Override
   public Layout layout(String topic) {
     TopicDescription described = describe(topic);
     return new Layout(described.topicId().toString(), described.partitions().size());
@@ -180,7 +203,7 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
         .flatMap(
             topic ->
                 topic.partitions().stream()
-                    .filter(each -> each.leader() == null || each.leader().isEmpty())
+                    .filter(each -> !hasLeader(each))
                     .map(each -> new TopicPartition(topic.name(), each.partition())))
         .filter(partitions::contains)
         .collect(toSet());
@@ -261,6 +284,13 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
   public void close() {
     admin.close(Duration.ZERO);
     reader.close();
+    if (batches != null) {
+      batches.close();
+    }
+  }
+
+  private static boolean hasLeader(TopicPartitionInfo partition) {
+    return partition.leader() != null && !partition.leader().isEmpty();
   }
 
   private Config configOf(String topic) {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import tessera.client.Operation;
@@ -22,12 +24,15 @@ final class Delivery {
   private static final int MAX_BATCH_OPERATIONS = 10_000;
   private static final int FULL_BATCH_BYTES = 1 << 20;
 
-  /** How a cluster refuses an origin while it may have a node of 0.4.0. */
+  /** How a cluster refuses an origin while it may have a node of an earlier release. */
   private static final Pattern TOO_OLD =
-      Pattern.compile("(line \\d+: )?(unknown member \"origin\"|an origin needs every node)");
+      Pattern.compile(
+          "(line \\d+: )?(unknown member \"origin\"|an origin needs every node|\"origin\" cannot have)");
 
   private static final String OTHER_KIND = "has a higher version of another kind";
   private static final String LOG_WENT_BACK = "its log has gone back";
+  private static final Pattern LATER_RECORD =
+      Pattern.compile("later offset (\\d+), of time (\\d+)");
 
   /** In nanoseconds, it is in the year 2096, and leaves room to add a time in them. */
   private static final long AFTER_ANY_TIMESTAMP = 4_000_000_000_000_000_000L;
@@ -41,6 +46,7 @@ final class Delivery {
   private final SinkConfig config;
   private final RecordConverter converter;
   private final Index index;
+  private final Brokers brokers;
   private final List<BadRecord> bad = new ArrayList<>();
   private final List<BadRecord> unapplied = new ArrayList<>();
   private final List<String> tokens = new ArrayList<>();
@@ -48,10 +54,11 @@ final class Delivery {
   /** Halves at a refusal, until the record at fault stands alone, and doubles at a success. */
   private int mostRecords = MAX_BATCH_OPERATIONS;
 
-  Delivery(SinkConfig config, Index index) {
+  Delivery(SinkConfig config, Index index, Brokers brokers) {
     this.config = config;
     this.converter = new RecordConverter(config);
     this.index = index;
+    this.brokers = brokers;
   }
 
   /** Returns how many of the records, from the first on, are now durable or known to be bad. */
@@ -105,31 +112,58 @@ final class Delivery {
                 .formatted(AFTER_ANY_TIMESTAMP),
             refusal);
       }
-      if (refusal.detail().endsWith(LOG_WENT_BACK)) {
-        throw new ConnectException(
-            "the topic has used offsets again, so the index has records that Kafka has lost. "
-                + PartitionProgress.START_OVER,
-            refusal);
-      }
+      boolean seemsReused = refusal.detail().endsWith(LOG_WENT_BACK);
       // Any other is no record's fault, and would send the whole topic to the dead letters.
-      if (!refusal.code().equals("too_large") && !refusal.isBelowVersionFloor()) {
+      if (!seemsReused && !refusal.code().equals("too_large") && !refusal.isBelowVersionFloor()) {
         throw refusal;
       }
       if (batch.size() > 1) {
         mostRecords = taken / 2;
         return 0;
       }
-      if (batch.get(0).reading.wasLost()
+      Reading refused = batch.get(0).reading;
+      if (seemsReused) {
+        requireLaterRecordInKafka(refused, refusal);
+        sendBatch(List.of(refused.withFastClock()));
+      } else if (refused.wasLost()
           && refusal.isBelowVersionFloor()
           && !config.acceptsGapsAt(Instant.now())) {
         throw new ConnectException(
             "the version floor keeps out records that the cluster has lost. Stop the connector, restore again, run `tessera set --version-unit none`, and resume it. Set the unit again once it has caught up. To send them to the dead letters, set %s to a time by which it will have."
                 .formatted(SinkConfig.ACCEPT_GAPS_UNTIL));
+      } else {
+        bad.add(fault(batch.get(0), refusal.detail()));
       }
-      bad.add(fault(batch.get(0), refusal.detail()));
     }
     bad.addAll(unreadable);
     return taken;
+  }
+
+  /**
+   * The refused record's time lies after the reading of a later one. If Kafka still has that, it
+   * has lost nothing before it, and the time is a fast clock's.
+   */
+  private void requireLaterRecordInKafka(Reading refused, RefusedException refusal) {
+    Matcher later = LATER_RECORD.matcher(refusal.detail());
+    if (refused.hasFastClock()
+        || !later.find()
+        || !isInKafka(
+            refused.partition(), Long.parseLong(later.group(1)), Long.parseLong(later.group(2)))) {
+      throw new ConnectException(
+          "the topic has used offsets again, so the index has records that Kafka has lost. "
+              + PartitionProgress.START_OVER,
+          refusal);
+    }
+  }
+
+  private boolean isInKafka(TopicPartition partition, long offset, long timeMillis) {
+    List<Long> times = new ArrayList<>();
+    brokers.read(
+        partition,
+        offset,
+        Math.min(offset + 1, brokers.endOffset(partition)),
+        each -> times.add(RecordConverter.timeOf(each.timestamp())));
+    return times.contains(timeMillis);
   }
 
   private void write(List<Change> batch) {

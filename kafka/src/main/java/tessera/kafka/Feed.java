@@ -274,7 +274,7 @@ final class Feed {
   }
 
   private void write(Map<TopicPartition, Step> steps, Ends ends) {
-    var delivery = new Delivery(config, index);
+    var delivery = new Delivery(config, index, brokers);
     int done =
         delivery.send(steps.values().stream().flatMap(step -> step.records().stream()).toList());
     // The last token stands for the earlier writes only if none was lost before it was given.

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -395,12 +394,15 @@ final class PartitionProgress {
     }
   }
 
-  /** A record that Kafka still has was read, and Connect has filtered it out or reported it. */
+  /** What Kafka still has was read, and was of a transaction, or was filtered out or reported. */
   private boolean areAllGapsInKafka(long from, long to, List<SinkRecord> delivered) {
     Set<Long> known = new HashSet<>();
     delivered.forEach(each -> known.add(each.originalKafkaOffset()));
-    brokers.read(partition, from, to, each -> known.add(each.offset()));
-    return LongStream.range(from, to).allMatch(known::contains);
+    long removed = brokers.firstRemoved(partition, from, to);
+    while (known.contains(removed)) {
+      removed = brokers.firstRemoved(partition, removed + 1, to);
+    }
+    return removed == to;
   }
 
   private ConnectException gap(long offset, String cause) {

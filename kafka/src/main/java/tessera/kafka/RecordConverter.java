@@ -78,7 +78,11 @@ final class RecordConverter {
   }
 
   private static long millisOf(SinkRecord record) {
-    Long timestamp = record.timestamp();
+    return timeOf(record.timestamp());
+  }
+
+  /** What an origin has of a record's timestamp. */
+  static long timeOf(@Nullable Long timestamp) {
     return timestamp == null || timestamp < 0 || timestamp > LATEST_MILLIS ? 0 : timestamp;
   }
 
@@ -92,6 +96,9 @@ final class RecordConverter {
             .put("time", millisOf(record))
             .put("epoch", layout.epoch())
             .put("read", reading.atMillis());
+    if (reading.hasFastClock()) {
+      origin.put("ahead", true);
+    }
     for (Move move : reading.checkpoint().moves()) {
       if (record.originalKafkaOffset() >= move.offset()) {
         origin

@@ -1095,6 +1095,7 @@ components:
           description: Pairs of an `epoch` and a `read`. Whatever its `time`, the record is later than all that was read in that epoch by then.
           items: {type: array, minItems: 2, maxItems: 2, items: {type: integer, format: int64, minimum: 0}}
         overrides: {type: boolean, description: "`offset` and `after` count before the version. A lower version whose origin lacks this is then refused."}
+        ahead: {type: boolean, description: "The time is known to lie after the record's sending, so it is no sign that the log has gone back."}
         formerly: {type: integer, format: int64, minimum: 0, description: "Against a version with no origin, the record must also be newer by this one."}
     Operation:
       properties:

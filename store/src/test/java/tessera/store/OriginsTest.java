@@ -78,6 +78,17 @@ class OriginsTest {
     assertThat(rig.stock()).isEqualTo(Map.of("a", 9L));
   }
 
+  @Test
+  void theRefusalNamesTheLaterRecordAndSparesOneWhoseClockIsKnownToBeAhead() {
+    rig.lead();
+    write(Rig.put("a", 0), patch("other", 8, 105, 0), patch("other", 9, 100, 0));
+    String fast = patch("stock", 5, 200, 0);
+
+    assertThat(write(fast).toString()).contains("later offset 9, of time 100,");
+    write(fast.replace("'origin':{", "'origin':{'ahead':true,"));
+    assertThat(rig.stock()).isEqualTo(Map.of("a", 5L));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1000})
   void aFastClocksPatchComesAgainBesideALaterOneOfAnotherField(int base) {

@@ -34,6 +34,7 @@ import tools.jackson.core.JsonToken;
  * @param after it is known to follow what was read in these epochs up to these times. Not stored.
  * @param overrides whether an order that is known counts before the version
  * @param formerly the version with which it may have been sent with no origin, or -1. Not stored.
+ * @param ahead its time is known to lie after its sending. Not stored.
  * @param raise is there if its time is not its own
  */
 public record Origin(
@@ -46,6 +47,7 @@ public record Origin(
     Map<Long, Long> after,
     boolean overrides,
     long formerly,
+    boolean ahead,
     @Nullable Raise raise) {
   /** A record's own time, and the reading of the record that it was raised above. */
   public record Raise(long time, long epoch, long read) {}
@@ -63,16 +65,15 @@ public record Origin(
     Map<String, Long> numbers = new HashMap<>();
     Map<Long, Long> after = Map.of();
     boolean overrides = false;
+    boolean ahead = false;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       JsonToken value = parser.nextToken();
       switch (name) {
         case "log", "offset", "time", "checksum", "epoch", "read", "formerly" ->
             numbers.put(name, LineReader.versionAt(parser, name));
         case "after" -> after = parseAfter(parser);
-        case "overrides" -> {
-          require(value.isBoolean(), "must have a boolean as its \"overrides\"");
-          overrides = parser.getBooleanValue();
-        }
+        case "overrides" -> overrides = isTrue(value, name);
+        case "ahead" -> ahead = isTrue(value, name);
         default -> require(false, "cannot have " + Json.excerpt(name));
       }
     }
@@ -89,6 +90,7 @@ public record Origin(
         after,
         overrides,
         numbers.getOrDefault("formerly", Operation.UNVERSIONED),
+        ahead,
         null);
   }
 
@@ -122,6 +124,7 @@ public record Origin(
         Map.of(),
         (flags & OVERRIDES) != 0,
         Operation.UNVERSIONED,
+        false,
         (flags & RAISED) == 0 ? null : new Raise(in.readZLong(), in.readZLong(), in.readZLong()));
   }
 
@@ -162,10 +165,16 @@ public record Origin(
 
   /** Whether it lies before the stored one in their log, and yet was sent after that was read. */
   boolean reusesOffsetBefore(Origin stored) {
-    return log == stored.log
+    return !ahead
+        && log == stored.log
         && offset < stored.offset
         && time > Math.max(stored.time, stored.read)
         && time - read < MAX_CLOCK_LEAD_MILLIS;
+  }
+
+  /** The time before any raise. After several it may be that of an earlier record. */
+  long ownTime() {
+    return raise == null ? time : raise.time;
   }
 
   /** With at least the stored one's time, which keeps out all that lost to that. */
@@ -178,7 +187,8 @@ public record Origin(
     long tick = log != stored.log && stored.time < Long.MAX_VALUE ? 1 : 0;
     // Its own may be the later, if the stored one is above it by a raised base.
     long raised = Math.max(time, stored.time + tick);
-    return new Origin(log, offset, raised, checksum, epoch, read, after, overrides, formerly, next);
+    return new Origin(
+        log, offset, raised, checksum, epoch, read, after, overrides, formerly, ahead, next);
   }
 
   /** Two records that both follow the one whose time was too late are ordered by their own. */
@@ -204,6 +214,11 @@ public record Origin(
     }
     require(parser.hasToken(JsonToken.END_ARRAY), shape);
     return Map.copyOf(after);
+  }
+
+  private static boolean isTrue(JsonToken value, String name) {
+    require(value.isBoolean(), "must have a boolean as its \"" + name + "\"");
+    return value == JsonToken.VALUE_TRUE;
   }
 
   private static long nextNumber(JsonParser parser) {

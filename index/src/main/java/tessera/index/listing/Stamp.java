@@ -57,7 +57,8 @@ public record Stamp(long version, @Nullable Origin origin) {
             && isAbove(stored)
             && over(stored) == null
         ? Optional.of(
-            "the listing has an older record from a later offset, so its log has gone back")
+            "the listing has an older record from the later offset %d, of time %d, so its log has gone back"
+                .formatted(stored.origin.offset(), stored.origin.ownTime()))
         : Optional.empty();
   }
 
