@@ -43,4 +43,22 @@ The oracle had the same rule. The test found it by comparing with the same lines
 - Delete, "new" at 95, "draft" at 110, put. The row is byte for byte what the patch at 110 alone leaves, and then the listing must stay out. 0.5.0 kept it in both. The patch at 95, sent again, brings it back.
 - A late `patch_where` sees only listings that exist, and is not remembered. 0.5.0 had let the put in, so it found it. To mend that, each would have to read every held put.
 
+## Beside 0.5.0
+
+We later ran the script on both releases.
+
+| order | 0.5.0 | 0.6.0 | after the patch at 95 is sent again as a `patch` |
+| --- | --- | --- | --- |
+| `found` | gone | gone | not tried |
+| `replaced` | kept | kept out | back, in one partition and two |
+| `by-filter` | kept | kept out | back, in one partition and two |
+
+So two orders got worse. 0.5.0 was right in them only because it let in every late put, including those that the delete was meant for. We looked for a way to have both, and built none.
+
+- **Let a put in whenever the filter's field has a newer patch.** That needs no state, and mends `replaced`. But a stock patch that repeats its product would bring a removed size back, which is far more common.
+- **Mark a field whose value has changed.** The two patches may come while an older listing exists, so every versioned patch would have to read the value that it replaces. The mark has no version, so it would still guess.
+- **Put each `patch_where` to the held puts.** They have no index, so that is a scan of up to 45% of a disk for each line. And a `patch_where` that comes before the put would have to be remembered with its filter, which may be any.
+
+Nothing is destroyed in either order: the put is answered as `stale`, and is held until the floor passes the filter.
+
 **Tests.** `KeptOutPutsTest`, of whose 21 cases 13 failed before, `LatePatchesTest`, `ReplacedProductsIT` and `known-issues/late_patch_after_kept_out_put.py`.
