@@ -43,7 +43,7 @@ It showed in two runs of two, and not in the control. The cause is that `Deposer
 
 It has [since been mended](bugs/second-follower-forks.md), but was not then. The old source could pass the word on to its heir, but two followers that are both forced would still not know of each other, by the code. A mend for both needs the source to log its followers, or refuse a second, and the simulator has no third cluster to prove that with. The manual now says to stop other followers first.
 
-**`moved-region-is-never-deposed`** was the author's own lead. With new ports for all its nodes, the old region took writes 15 s after its return, and nothing will ever tell it. With the old ports it refused them. The same record of followers would let it ask.
+**`moved-region-is-never-deposed`** was the author's own lead. With new ports for all its nodes, the old region took writes 15 s after its return, and nothing will ever tell it. With the old ports it refused them. The same record of followers would let it ask, as it [now does](bugs/moved-region-is-never-deposed.md).
 
 ## The other leads
 

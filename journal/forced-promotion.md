@@ -31,4 +31,4 @@ It needs no poll, since a follower is whole at the end of each of its rounds. Th
 A quarter of the seeds of `tessera-sim followers` end in a `Disaster`: a region is cut off or loses power under storms and planned promotions, operators force either side or both, and it comes back.
 The checker knows one history, so those seeds have a `Ledger` of their own. Each batch must be whole or absent, present just if its token is honoured, and never both applied and settled as never applied.
 
-**Not shown.** A third cluster, but for [four scenarios](bugs/second-follower-forks.md), and a forced promotion of a follower whose source had itself been forced. An old region that returns with none of its known addresses is never told.
+**Not shown.** A third cluster, but for [four scenarios](bugs/second-follower-forks.md), and a forced promotion of a follower whose source had itself been forced. An old region that returns with none of its known addresses was never told, [until it asked](bugs/moved-region-is-never-deposed.md).

@@ -135,6 +135,7 @@ final class MessageRouter {
       case Outdated _, DirectoryMessage.LeaderReply _, DirectoryMessage.Members _ -> {}
       case FollowMessage.Promote command -> parts.link.onPromote(command);
       case FollowMessage.Depose news -> parts.link.onDepose(news);
+      case FollowMessage.AskIfDeposed ask -> parts.link.onAskIfDeposed(ask);
       case LinkMessage _, FollowMessage _ -> {}
       case Follow _,
           Leave _,
@@ -174,6 +175,7 @@ final class MessageRouter {
     self.reachability().onMessage(from, across);
     boolean spansHistories =
         across.message() instanceof FollowMessage.Depose
+            || across.message() instanceof FollowMessage.AskIfDeposed
             || across.message() instanceof FollowMessage.Deposed;
     if (across.historyId() != store.historyId() && !spansHistories) {
       return;

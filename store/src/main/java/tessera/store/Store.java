@@ -20,6 +20,7 @@ import tessera.store.env.DiskFullException;
 import tessera.store.env.Loop;
 import tessera.store.file.DataDirectory;
 import tessera.store.file.Jobs;
+import tessera.store.follow.FollowersFile;
 import tessera.store.id.Lineage;
 import tessera.store.id.Succession;
 import tessera.store.id.Token;
@@ -64,6 +65,7 @@ public final class Store implements AutoCloseable {
   private final Recoverer recovery;
   private final Images images;
   private final DiskHealth disk;
+  private final FollowersFile followers;
 
   private Store(
       Disk disk,
@@ -96,6 +98,7 @@ public final class Store implements AutoCloseable {
     rounds = new StoreRounds(context, kept, current, log);
     images = new Images(context, identityFile, blobs, kept, current);
     this.disk = new DiskHealth(context, identityFile);
+    followers = new FollowersFile(disk, context, identityFile::clusterId);
   }
 
   /**
@@ -117,6 +120,10 @@ public final class Store implements AutoCloseable {
 
   public StoreIdentity identity() {
     return identity;
+  }
+
+  public FollowersFile followers() {
+    return followers;
   }
 
   public StoreLog log() {

@@ -73,6 +73,21 @@ public sealed interface FollowMessage extends Message {
   /** The old owner has committed and recorded this, and will never take writes of that timeline. */
   record Released(Lineage release) implements FollowMessage {}
 
+  /** A follower tells its source HOST:PORT of the nodes that can be its own primary. */
+  record Follower(List<String> peers) implements FollowMessage {}
+
+  /**
+   * Asks any node of a silent follower. It is answered with a {@link Depose}, or not at all.
+   *
+   * @param clusterId that of the node that asks, which is in this history and at {@code replyTo}
+   */
+  record AskIfDeposed(long clusterId, long historyId, String replyTo, boolean wasPassedOn)
+      implements FollowMessage {
+    public AskIfDeposed passedOn() {
+      return new AskIfDeposed(clusterId, historyId, replyTo, true);
+    }
+  }
+
   /**
    * A cluster that was promoted by force tells its rival so. Any node passes it on to its primary.
    *

@@ -27,6 +27,7 @@ public final class SourceDirectory {
   private final IntervalTimer askingMembers;
   private final IntervalTimer rereading;
   private @Nullable Source source;
+  private long recordedByClusterId;
   private List<Member> members = List.of();
   private @Nullable Member primary;
   private @Nullable Member named;
@@ -55,6 +56,7 @@ public final class SourceDirectory {
       named = null;
     }
     source = next;
+    recordedByClusterId = record.clusterId();
   }
 
   /** Whether the coordinators may know a source, or addresses of it, that this node does not. */
@@ -65,8 +67,10 @@ public final class SourceDirectory {
         && rereading.isDue();
   }
 
+  /** A node may move to a new cluster, which has none. */
   public Optional<Source> recorded() {
-    return Optional.ofNullable(source);
+    return Optional.ofNullable(source)
+        .filter(_ -> recordedByClusterId == self.store().identity().clusterId());
   }
 
   public List<Member> members(GroupId group) {

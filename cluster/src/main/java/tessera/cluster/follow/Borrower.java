@@ -81,8 +81,12 @@ final class Borrower implements BlobFetcher.Listener {
     avoidedUntil = self.now() + (wasSilent ? AFTER_SILENCE : AFTER_REFUSAL).toNanos();
   }
 
-  /** Fetches those that the lender has, and gives the needed ones that it will not have. */
-  List<Blob> fetch(List<Blob> needed, List<Blob> ahead, boolean areOfAnImage) {
+  /**
+   * Fetches those that the lender has, and gives the needed ones that it will not have.
+   *
+   * @param awaited those of the needed for which the log waits
+   */
+  List<Blob> fetch(List<Blob> needed, List<Blob> awaited, List<Blob> ahead, boolean areOfAnImage) {
     List<Blob> wanted =
         Stream.concat(needed.stream(), ahead.stream())
             .filter(blob -> !self.store().blobs().holds(blob))
@@ -102,7 +106,7 @@ final class Borrower implements BlobFetcher.Listener {
     if (areOfAnImage) {
       fetcher.wantCopy(lender, ready);
     } else {
-      fetcher.wantMerged(lender, needed.stream().limit(1).filter(ready::contains).toList(), ready);
+      fetcher.wantMerged(lender, awaited.stream().filter(ready::contains).toList(), ready);
     }
     return needed.stream().filter(declined::contains).toList();
   }

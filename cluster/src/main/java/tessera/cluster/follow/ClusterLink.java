@@ -49,6 +49,7 @@ public final class ClusterLink {
   private final SourceAddresses addresses;
   private final Promoter promoter;
   private final Deposer deposer;
+  private final FollowerWatch watch;
   private final Map<SourceStream, StreamPuller> pullers = new LinkedHashMap<>();
   private volatile Optional<Heir> heir = Optional.empty();
 
@@ -58,7 +59,8 @@ public final class ClusterLink {
     this.roleState = roleState;
     this.exporter = exporter;
     this.vouches = new SourceVouches(context);
-    this.addresses = new SourceAddresses(context);
+    this.addresses = new SourceAddresses(context, this::describe);
+    this.watch = new FollowerWatch(self);
     var recorder = new TurnRecorder(context);
     this.promoter = new Promoter(context, this::promotion, this::describe, recorder);
     this.deposer = new Deposer(self, this::promotion, this::describe, recorder);
@@ -90,6 +92,8 @@ public final class ClusterLink {
       case FollowMessage.Newest newest when asksTheSource() -> vouches.onNewest(newest);
       case FollowMessage.AskTurn ask -> promoter.onAskTurn(from, ask);
       case FollowMessage.Released news -> promoter.onReleased(news);
+      case FollowMessage.Follower news -> watch.onFollower(from, news);
+      case FollowMessage.AskIfDeposed ask -> onAskIfDeposed(ask);
       case FollowMessage.Depose news -> deposer.onForeignDepose(news);
       case FollowMessage.Deposed answer -> deposer.onDeposed(from, answer);
       default -> livePullers().forEach(puller -> puller.onMessage(from, message));
@@ -127,6 +131,10 @@ public final class ClusterLink {
     deposer.onDepose(news);
   }
 
+  public void onAskIfDeposed(FollowMessage.AskIfDeposed ask) {
+    deposer.onAsk(ask);
+  }
+
   public void onPromote(FollowMessage.Promote command) {
     promoter.onPromote(command);
   }
@@ -156,6 +164,7 @@ public final class ClusterLink {
     exporter.tick();
     promoter.tick();
     deposer.tick();
+    watch.tick();
     if (self.follows()) {
       self.source().tick();
     }

@@ -56,17 +56,35 @@ final class Deposer {
 
   void tick() {
     self.deposition().unlogged().ifPresent(this::yieldTo);
-    Lineage lineage = self.store().lineage();
     List<Rival> rivals = rivals().stream().flatMap(rival -> chainFrom(rival).stream()).toList();
-    if (!rivals.isEmpty()
-        && lineage.takesWrites()
-        && promotion.get().isPresent()
-        && telling.isDue()) {
-      var news = new FollowMessage.Depose(own.get(), lineage, self.member().peer());
-      for (Rival rival : rivals) {
-        rival.peers().forEach(peer -> self.sendToAnyAt(peer, rival.clusterId(), news));
-      }
+    if (!rivals.isEmpty() && isOwnersPrimary() && telling.isDue()) {
+      rivals.forEach(this::tell);
     }
+  }
+
+  /**
+   * The question only gives an address: as ever the owner's primary tells, and rank decides. It
+   * tells even a source that an operator has called gone, but no cluster of an unrelated history.
+   */
+  void onAsk(FollowMessage.AskIfDeposed ask) {
+    boolean wasLeftBehind =
+        ask.historyId() == self.store().lineage().succession().parentId()
+            || rivals().stream().anyMatch(rival -> rival.clusterId() == ask.clusterId());
+    if (wasLeftBehind && isOwnersPrimary()) {
+      tell(new Rival(ask.clusterId(), List.of(ask.replyTo())));
+    } else if (wasLeftBehind && !ask.wasPassedOn()) {
+      Optional<Member> owner = self.follows() ? self.source().primary() : self.primary();
+      owner.ifPresent(node -> self.send(node, ask.passedOn()));
+    }
+  }
+
+  private boolean isOwnersPrimary() {
+    return self.store().lineage().takesWrites() && promotion.get().isPresent();
+  }
+
+  private void tell(Rival rival) {
+    var news = new FollowMessage.Depose(own.get(), self.store().lineage(), self.member().peer());
+    rival.peers().forEach(peer -> self.sendToAnyAt(peer, rival.clusterId(), news));
   }
 
   /** The winner may know none of this cluster's other nodes. */

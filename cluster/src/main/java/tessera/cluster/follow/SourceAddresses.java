@@ -2,7 +2,9 @@ package tessera.cluster.follow;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import tessera.cluster.env.CoordinatorClient;
+import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Coordinator.Versioned;
@@ -13,29 +15,40 @@ import tessera.store.id.GroupId;
 
 /**
  * On a follower's primary: keeps the source's addresses current in the coordinators' record. A node
- * that starts has no others, and the source may since have replaced every machine.
+ * that starts has no others, and the source may since have replaced every machine. It also tells
+ * the source's {@link FollowerWatch} this cluster's addresses.
  */
 final class SourceAddresses {
   private final CoordinatorClient coordination;
   private final LocalNode self;
+  private final Supplier<Source> own;
   private final IntervalTimer comparing;
+  private final IntervalTimer telling;
 
-  SourceAddresses(NodeContext context) {
+  SourceAddresses(NodeContext context, Supplier<Source> own) {
     this.coordination = context.coordination();
     this.self = context.self();
+    this.own = own;
+    this.telling = new IntervalTimer(self, Duration.ofSeconds(1));
     this.comparing = new IntervalTimer(self, Duration.ofSeconds(5));
   }
 
   void tick() {
     Source known = self.source().recorded().orElse(null);
-    if (known == null || self.source().workingPrimary().isEmpty() || !comparing.isDue()) {
+    if (known == null || self.source().workingPrimary().isEmpty()) {
       return;
     }
-    List<String> peers =
-        self.source().members(GroupId.primaryOf(known.partitions())).stream()
-            .map(Member::peer)
-            .distinct()
-            .toList();
+    List<Member> nodes = self.source().members(GroupId.primaryOf(known.partitions()));
+    if (!nodes.isEmpty() && telling.isDue()) {
+      var news = new FollowMessage.Follower(own.get().peers());
+      nodes.forEach(node -> self.send(node, news));
+    }
+    if (comparing.isDue()) {
+      keepCurrent(known, nodes.stream().map(Member::peer).distinct().toList());
+    }
+  }
+
+  private void keepCurrent(Source known, List<String> peers) {
     if (!known.peers().containsAll(peers)) {
       coordination.read(
           read ->

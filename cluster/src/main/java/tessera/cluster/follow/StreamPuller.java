@@ -246,9 +246,10 @@ final class StreamPuller implements BlobFetcher.Listener {
       case FollowMessage.Exporting news when isOf(open, news.session()) -> {
         patience = isBorrowing() ? patience : FIRST_PATIENCE;
         offers = stream.expect(news.offers());
-        if (open.log != null && stream.lacking().isEmpty() && !isBorrowing()) {
-          refusals = 0;
-          open.needed = open.log.taken().position();
+        if (open.log != null && !isBorrowing()) {
+          Optional<LogPosition> lackingAfter = stream.lackingAfter();
+          refusals = lackingAfter.isEmpty() ? 0 : refusals;
+          open.needed = lackingAfter.orElse(open.log.taken().position());
         }
       }
       case LogMessage.Decline decline when isOf(open, decline.session()) && isBorrowing() ->
@@ -348,17 +349,19 @@ final class StreamPuller implements BlobFetcher.Listener {
     sourceNames.clear();
     List<Blob> lacking = inOwnNames(stream.lacking());
     List<Blob> offered = inOwnNames(offers);
+    List<Blob> awaited =
+        inOwnNames(stream.lacking().stream().filter(stream::waitsFor).limit(1).toList());
     boolean hasImage = session != null && session.hasImage;
     // The primary's group takes only keys, which no partition has.
     if (borrower != null && self.group().holdsListings()) {
-      lacking = borrower.fetch(lacking, offered, hasImage);
+      lacking = borrower.fetch(lacking, awaited, offered, hasImage);
       offered = List.of();
     }
     if (hasImage) {
       fetcher.wantCopy(peer, lacking);
     } else {
       List<Blob> ahead = Stream.concat(lacking.stream(), offered.stream()).toList();
-      fetcher.wantMerged(peer, lacking.stream().limit(1).toList(), ahead);
+      fetcher.wantMerged(peer, awaited.stream().filter(lacking::contains).toList(), ahead);
     }
   }
 

@@ -1,7 +1,7 @@
 /**
  * How does a follower cluster reach its source?
  *
- * <p>The source keeps no record of its followers, and never waits for one. Each of the follower's
+ * <p>The source notes only where its followers are, and never waits for one. Each of the follower's
  * leaders pulls from one node of the source's group, and its primary alone asks how far the source
  * has come. All state belongs to the loop. See journal/the-followers-link.md.
  */

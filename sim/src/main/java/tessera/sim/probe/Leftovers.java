@@ -10,6 +10,7 @@ import tessera.index.io.CorruptDataException;
 import tessera.sim.world.SimulatedDisk;
 import tessera.store.Store;
 import tessera.store.checkpoint.Image;
+import tessera.store.follow.FollowersFile;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 
@@ -34,6 +35,7 @@ public final class Leftovers {
     Set<String> parts = state.blobs().stream().map(Blob::name).collect(Collectors.toSet());
     List<String> others = new ArrayList<>(disk.list());
     others.removeIf(name -> parts.contains(name) || Set.of("identity", "ballast").contains(name));
+    take(others, FollowersFile.NAME);
     List<String> logs = take(others, "log-");
     others.removeIf(name -> name.startsWith("image-") && isOfKeptState(name, store));
     List<String> checkpoints = take(others, "checkpoint-");

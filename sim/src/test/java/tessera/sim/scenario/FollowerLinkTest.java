@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.env.FileMessage;
 import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.WriteMessage;
@@ -151,6 +152,23 @@ class FollowerLinkTest extends FollowerScenario {
     writeFor(ofSeconds(2));
     assertLevel();
     assertThat(images).isNotEmpty();
+  }
+
+  @Test
+  void oneThatAlwaysLacksSomeFilePinsOnlyWhatItHasYetToCopy() {
+    startBoth();
+    cluster.network().slow(across(FileMessage.Chunk.class), ofMillis(900));
+    List<Packet> images = watch(across(FollowMessage.Copy.class));
+    writeFor(ofSeconds(5));
+    long copied = seqOf(follower.primary());
+
+    writeFor(ofSeconds(7));
+
+    assertThat(cluster.partition(0).leader().store().stats().oldestSnapshot())
+        .as("the source's oldest snapshot")
+        .isGreaterThan(copied);
+    assertLevel();
+    assertThat(images).as("the new copies").isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import tessera.store.checkpoint.Image;
 import tessera.store.id.GroupId;
+import tessera.store.id.LogPosition;
 import tessera.store.id.StreamPosition;
 import tessera.store.log.LogRecord;
 import tessera.store.part.Blob;
@@ -51,6 +52,15 @@ public interface SourceStream {
 
   /** The source's files that it waits for, in the order in which it needs them. */
   List<Blob> lacking();
+
+  /**
+   * Whether the committed log can go no further without this {@link #lacking} file. Until then it
+   * may yet bring the inputs from which a merge's output is made.
+   */
+  boolean waitsFor(Blob lacked);
+
+  /** The position just before the first record that names a file which is {@link #lacking}. */
+  Optional<LogPosition> lackingAfter();
 
   /** The source no longer has a file that is {@link #lacking}. */
   void gone(Blob lacked);

@@ -20,8 +20,32 @@ public record Succession(
     int count, long timeline, long parentId, long sharedSeq, List<Rival> rivals) {
   public static final Succession NONE = new Succession(0, 0, 0, 0, List.of());
 
-  /** A cluster that has not said that it is deposed, with HOST:PORT of some of its nodes. */
-  public record Rival(long clusterId, List<String> peers) {}
+  /** Another cluster that may be taking writes, with HOST:PORT of some of its nodes. */
+  public record Rival(long clusterId, List<String> peers) {
+    public static List<Rival> readAll(DataInput in) throws IOException {
+      List<Rival> rivals = new ArrayList<>();
+      for (int left = in.readVInt(); left > 0; left--) {
+        long clusterId = in.readLong();
+        List<String> peers = new ArrayList<>();
+        for (int unread = in.readVInt(); unread > 0; unread--) {
+          peers.add(in.readString());
+        }
+        rivals.add(new Rival(clusterId, List.copyOf(peers)));
+      }
+      return List.copyOf(rivals);
+    }
+
+    public static void writeAll(List<Rival> rivals, DataOutput out) throws IOException {
+      out.writeVInt(rivals.size());
+      for (Rival rival : rivals) {
+        out.writeLong(rival.clusterId);
+        out.writeVInt(rival.peers.size());
+        for (String peer : rival.peers) {
+          out.writeString(peer);
+        }
+      }
+    }
+  }
 
   public Succession {
     rivals = List.copyOf(rivals);
@@ -37,16 +61,7 @@ public record Succession(
       return NONE;
     }
     var bare = new Succession(count, in.readVLong(), in.readLong(), in.readVLong(), List.of());
-    List<Rival> rivals = new ArrayList<>();
-    for (int left = in.readVInt(); left > 0; left--) {
-      long clusterId = in.readLong();
-      List<String> peers = new ArrayList<>();
-      for (int unread = in.readVInt(); unread > 0; unread--) {
-        peers.add(in.readString());
-      }
-      rivals.add(new Rival(clusterId, List.copyOf(peers)));
-    }
-    return bare.withRivals(rivals);
+    return bare.withRivals(Rival.readAll(in));
   }
 
   void write(DataOutput out) throws IOException {
@@ -57,13 +72,6 @@ public record Succession(
     out.writeVLong(timeline);
     out.writeLong(parentId);
     out.writeVLong(sharedSeq);
-    out.writeVInt(rivals.size());
-    for (Rival rival : rivals) {
-      out.writeLong(rival.clusterId);
-      out.writeVInt(rival.peers.size());
-      for (String peer : rival.peers) {
-        out.writeString(peer);
-      }
-    }
+    Rival.writeAll(rivals, out);
   }
 }

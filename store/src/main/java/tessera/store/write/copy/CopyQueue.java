@@ -18,6 +18,7 @@ import tessera.store.checkpoint.Image;
 import tessera.store.follow.SourceStream;
 import tessera.store.id.GroupId;
 import tessera.store.id.Lineage;
+import tessera.store.id.LogPosition;
 import tessera.store.id.StreamPosition;
 import tessera.store.log.Edit;
 import tessera.store.log.LogRecord;
@@ -52,6 +53,9 @@ final class CopyQueue implements SourceStream {
 
   /** It waits for the end of its round. */
   private @Nullable LogRecord prepare;
+
+  /** A round cannot be prepared without it, so the records before it wait too. */
+  private @Nullable Copied awaited;
 
   /** Where the log stood when the queue last looked. */
   private @Nullable StreamPosition applied;
@@ -185,6 +189,23 @@ final class CopyQueue implements SourceStream {
   }
 
   @Override
+  public boolean waitsFor(Blob lacked) {
+    List<StreamPosition> committed = tail.committed().log().following().copied();
+    return !committed.isEmpty()
+        && committed.get(stream).equals(copied())
+        && Stream.of(records.peekFirst(), awaited)
+            .anyMatch(record -> record != null && record.files().contains(lacked));
+  }
+
+  @Override
+  public Optional<LogPosition> lackingAfter() {
+    return records.stream()
+        .filter(record -> !record.files().stream().map(this::local).allMatch(blobs::holds))
+        .findFirst()
+        .map(record -> new LogPosition(record.id().position().value() - 1));
+  }
+
+  @Override
   public List<Blob> expect(List<Blob> offers) {
     expected = offers.stream().filter(this::takes).toList();
     return expected;
@@ -241,6 +262,10 @@ final class CopyQueue implements SourceStream {
 
   boolean isReady(Copied record) {
     return record.files().stream().allMatch(this::isReady);
+  }
+
+  void noteAwaited(Copied record) {
+    awaited = record;
   }
 
   /** Where the log will stand, once it has all up to this record. */
@@ -303,6 +328,7 @@ final class CopyQueue implements SourceStream {
   void breakOff() {
     records.clear();
     bytes = 0;
+    awaited = null;
     prepare = null;
     next = null;
     wantedImage = null;

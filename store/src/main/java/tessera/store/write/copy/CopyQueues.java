@@ -100,6 +100,7 @@ final class CopyQueues {
           }
           Copied record = rest.get(stream).next();
           if (!queues.get(stream).isReady(record)) {
+            queues.get(stream).noteAwaited(record);
             return new NotYet();
           }
           packing.add(stream, record);
