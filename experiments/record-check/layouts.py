@@ -87,7 +87,9 @@ MEMBERS = [
     lambda s: {"window": r.choice([5, 100, 400])}, lambda s: {"count_up_to": r.choice([10, 1000, "all"])}, lambda s: {"offset": r.choice([7, 95, 290])},
     lambda s: {"facets": ["class", {"field": "seller", "ignore_own_filter": True}, {"field": "price", "buckets": 6}, {"field": "path", "depth": 1, "q": r.choice([None, "f"])}]},
     lambda s: {"q": r.choice([s["q"][:-1] or "a", s["q"] + " ", s["q"].upper(), " ".join(reversed(s["q"].split())), s["q"] + " " + r.choice(WORDS)])},
-    lambda s: {"score": "relevance * log(2 + sold) - price"}, lambda s: {"spread": {"field": "seller", "max": 2}}, lambda s: {"pinned": [{"id": some_id(), "position": 3}]},
+    lambda s: {"score": "relevance * log(2 + sold) - price"}, lambda s: {"pinned": [{"id": some_id(), "position": r.randint(1, 20)}, some_id()]},
+    lambda s: {"spread": {"field": "seller", "max": r.randint(1, 2), "per": r.choice([5, 12]), "depth": r.choice([15, 200])}},
+    lambda s: {"candidates": [{"filter": condition(), "sort": "price:desc", "positions": [1, 3, 17]}]},
     lambda s: {"boosts": [{"filter": condition(), "points": 30, "candidates": 10}]}, lambda s: {"also": [{"id": some_id(), "points": 100}]},
     lambda s: {"similar": {"field": "look", "id": f"w{3 * r.randrange(99)}", "limit": r.choice([0, 5, 50]), "points": 100}}, lambda s: {"suggest": 3, "prefix": True},
     lambda s: {"highlight": ["title"]}, lambda s: {"preset": r.choice([None, "shopper"])}]
@@ -95,7 +97,7 @@ MEMBERS = [
 
 def sendable(search):
     scored = search.get("sort") == "relevance" or search.get("preset") and "sort" not in search
-    left_out = () if scored else ("window", "score", "boosts", "scores", "similar")
+    left_out = () if scored else ("window", "score", "boosts", "candidates", "scores", "similar")
     return {k: v for k, v in search.items() if k not in left_out and v is not None}
 
 
@@ -106,6 +108,21 @@ def page(node, search):
             break
         time.sleep(0.3)
     return status, {k: "next" == k or v for k, v in answer.items() if k not in ("snapshot", "token")}
+
+
+def pages_differ(search):
+    """Whether five pages by cursor, of uneven sizes, differ from one long page."""
+    node, search = r.choice(one.nodes + three.nodes), {k: v for k, v in search.items() if k != "offset"}
+    whole, walked, further = page(node, {**search, "limit": 70})[1]["hits"], [], {"fresh": True, "wait_ms": 5000}
+    for limit in r.sample(range(1, 15), 5):
+        status, answer = rig.ask(node, "POST", "/v1/search", {**search, "limit": limit, **further})
+        if status != 200:
+            return status < 429
+        walked += answer["hits"]
+        if "next" not in answer:
+            return walked != whole
+        further = {"after": answer["next"], "newest": r.random() < 0.5}
+    return walked != whole[:len(walked)]
 
 
 for first in range(0, len(ROWS), 9000):
@@ -123,6 +140,9 @@ for turn in itertools.takewhile(lambda _: rig.now() < end, itertools.count()):
             differing += 1
             names = [k for k in answers[0][1].keys() | answers[2][1].keys() if any(each[1].get(k) != answers[0][1].get(k) for each in answers)]
             print("DIFFERENT", json.dumps(request), *(f"\n    {status} {str({k: answer.get(k) for k in names})[:500]}" for status, answer in answers), flush=True)
+        if answers[0][0] == 200 and r.random() < (0.6 if request.keys() & {"spread", "pinned", "candidates"} else 0.05) and pages_differ(request):
+            differing += 1
+            print("PAGES DIFFER", json.dumps(request), flush=True)
         search.update(r.choice(MEMBERS)(search))
     if turn % 10 == 9:
         ids = [r.randrange(len(ROWS)) for _ in range(r.choice([30, 1500]))]

@@ -3,6 +3,8 @@ package tessera.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import tessera.index.Refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +35,18 @@ class ConfigTest extends ServerFixture {
 
     ok(call("PATCH /v1/config/limits", "{\"max_pinned_bytes\":0}"));
     assertThat(service.config.limits().maxPinnedBytes()).isZero();
+  }
+
+  /** The field and its vectors may be in the writes that it lacks. */
+  @Test
+  void aNodeThatIsBehindTrainsNoCodebookAndRefusesNoneForGood() throws IOException {
+    var ofNewest = service.onRead;
+    service.onRead =
+        terms ->
+            terms.fresh()
+                ? CompletableFuture.failedFuture(Refusal.Code.TOO_STALE.because("it is behind"))
+                : ofNewest.apply(terms);
+    assertProblem(call("POST /v1/config/codebooks", "{\"field\":\"look\"}"), 503, "too_stale", "behind");
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package tessera.server.vector;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static tessera.cluster.api.ReadConsistency.NEWEST;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.OVERLOADED;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -51,6 +53,11 @@ public final class CodebookKeeper implements AutoCloseable {
 
   /** A field is being loaded while it grows by one part in so many between two looks. */
   private static final int LOADING_PART = 100;
+
+  /** A node's snapshots never go back, so the reads of the vectors that follow are as fresh. */
+  private static final ReadConsistency FRESH =
+      new ReadConsistency(
+          List.of(), OptionalLong.empty(), /* fresh= */ true, Duration.ofSeconds(5));
 
   /** Makes the client, once there is something to read. */
   public interface Opener {
@@ -95,7 +102,7 @@ public final class CodebookKeeper implements AutoCloseable {
     return Map.copyOf(recalls);
   }
 
-  /** Trains a field's codebook now, on any node, and gives the outcome of logging it. */
+  /** Trains a field's codebook on all acknowledged writes, and gives the outcome of logging it. */
   public CompletableFuture<WriteOutcome> trainNow(String name) {
     if (isAsked.getAndSet(true)) {
       throw OVERLOADED.because("this node is training a codebook already");
@@ -114,7 +121,7 @@ public final class CodebookKeeper implements AutoCloseable {
 
   private WriteOutcome trainAsked(String name) {
     try {
-      Schema schema = newest(snapshot -> snapshot.index().schema());
+      Schema schema = read(FRESH, snapshot -> snapshot.index().schema());
       Field field =
           schema.vectorFields().stream()
               .filter(each -> each.name().equals(name))
@@ -149,8 +156,8 @@ public final class CodebookKeeper implements AutoCloseable {
     if (!service.isServing()) {
       return;
     }
-    boolean isChanging = newest(snapshot -> snapshot.config().nextSchema() != null);
-    Schema schema = newest(snapshot -> snapshot.index().schema());
+    boolean isChanging = read(NEWEST, snapshot -> snapshot.config().nextSchema() != null);
+    Schema schema = read(NEWEST, snapshot -> snapshot.index().schema());
     if (schema.vectorFields().isEmpty() || !isPrimary()) {
       watches.clear();
       recalls.clear();
@@ -230,9 +237,9 @@ public final class CodebookKeeper implements AutoCloseable {
         .get();
   }
 
-  private <T> T newest(Function<Snapshot, T> reader)
+  private <T> T read(ReadConsistency terms, Function<Snapshot, T> reader)
       throws ExecutionException, InterruptedException {
-    try (Snapshot snapshot = service.read(ReadConsistency.NEWEST).get()) {
+    try (Snapshot snapshot = service.read(terms).get()) {
       return reader.apply(snapshot);
     }
   }
