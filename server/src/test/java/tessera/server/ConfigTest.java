@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import tessera.index.Refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.index.Refusal;
 import tessera.store.config.Limits;
 import tools.jackson.databind.JsonNode;
 
@@ -46,7 +46,8 @@ class ConfigTest extends ServerFixture {
             terms.fresh()
                 ? CompletableFuture.failedFuture(Refusal.Code.TOO_STALE.because("it is behind"))
                 : ofNewest.apply(terms);
-    assertProblem(call("POST /v1/config/codebooks", "{\"field\":\"look\"}"), 503, "too_stale", "behind");
+    assertProblem(
+        call("POST /v1/config/codebooks", "{\"field\":\"look\"}"), 503, "too_stale", "behind");
   }
 
   @ParameterizedTest
