@@ -52,7 +52,7 @@ public final class InStep {
     for (int from = 0; from < end; from += TURN) {
       if (from == warm) {
         Arrays.fill(allocated, 0);
-        profiler("start,event=ctimer,interval=1ms");
+        profiler("start," + System.getProperty("sampling", "event=ctimer,interval=1ms"));
       }
       for (int turn = 0; turn < builds.size(); turn++) {
         int build = (turn + from / TURN) % builds.size();

@@ -11,10 +11,10 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
-import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.search.Searcher;
 import tessera.index.search.request.SearchAfter;
+import tessera.index.search.request.SearchJson;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.segment.IndexView;
 import tessera.store.Store;
@@ -130,7 +130,7 @@ public final class Player implements BiFunction<byte[], Boolean, byte[]>, Runnab
   public byte[] apply(byte[] body, Boolean goesOn) {
     answer.clear();
     try {
-      SearchRequest request = SearchRequest.parse(Json.read(body), view.schema());
+      SearchRequest request = SearchRequest.parse(SearchJson.read(body), view.schema());
       next = searcher.search(view, request, goesOn ? next : null, () -> {}, answer).orElse(null);
     } catch (Refusal refusal) {
       next = null;

@@ -37,11 +37,17 @@ class JvmOptionsTest {
     for (URL module : Collections.list(Main.class.getClassLoader().getResources("tessera"))) {
       URI uri = module.toURI();
       try (FileSystem _ =
-              uri.getScheme().equals("jar") ? FileSystems.newFileSystem(uri, Map.of()) : null;
-          Stream<Path> files = Files.walk(Path.of(uri))) {
-        for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
-          add(ClassFile.of().parse(file));
-        }
+          uri.getScheme().equals("jar") ? FileSystems.newFileSystem(uri, Map.of()) : null) {
+        addAll(uri);
+      }
+    }
+    addAll(URI.create("jrt:/java.base/jdk/internal/foreign"));
+  }
+
+  private static void addAll(URI folder) throws IOException {
+    try (Stream<Path> files = Files.walk(Path.of(folder))) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
+        add(ClassFile.of().parse(file));
       }
     }
   }

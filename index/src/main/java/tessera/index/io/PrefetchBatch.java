@@ -60,7 +60,7 @@ public final class PrefetchBatch {
     blocks.fetch();
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += ((MemorySegment) memories[i]).get(ValueLayout.JAVA_BYTE, offsets[i]);
+      sum += NativeMemory.of((MemorySegment) memories[i]).get(ValueLayout.JAVA_BYTE, offsets[i]);
     }
     keep(sum);
     count = 0;

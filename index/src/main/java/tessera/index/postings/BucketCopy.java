@@ -1,5 +1,6 @@
 package tessera.index.postings;
 
+import tessera.index.io.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -34,10 +35,11 @@ final class BucketCopy {
   }
 
   /** Takes so many buckets from a directory entry on, or returns false if they do not fit. */
-  boolean fill(MemorySegment memory, long entryOffset, int bucketCount, long membersOffset) {
+  boolean fill(MemorySegment list, long entryOffset, int bucketCount, long membersOffset) {
     if (bucketCount > MAX_BUCKETS) {
       return false;
     }
+    MemorySegment memory = NativeMemory.of(list);
     MemorySegment.copy(memory, U32, entryOffset, starts, 0, bucketCount);
     MemorySegment.copy(memory, U32, entryOffset + Integer.BYTES, ends, 0, bucketCount);
     int skipped = starts[0];

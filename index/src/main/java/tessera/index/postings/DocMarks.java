@@ -8,8 +8,11 @@ import java.util.Arrays;
  * thread reuses it.
  */
 public final class DocMarks {
-  /** A probe costs about as much as reading so many members. */
-  private static final int READS_PER_PROBE = 7;
+  /**
+   * A probe costs about as much as reading so many members. Most of the docs came from these lists,
+   * and each member that is found takes a branch that cannot be predicted.
+   */
+  private static final int READS_PER_PROBE = 2;
 
   /** So few docs are not worth a table. */
   private static final int FEW = 6;

@@ -353,9 +353,11 @@ public final class SparsePostings extends ListedPostings {
   void markByReading(int from, int to, DocMarks marks, int mark) {
     int first = countBelow(from);
     int end = Math.min(size, countBelow(to));
+    int sum = headline == Headline.SOME ? loadHeadlineBits(first, end) : 0;
     if (!wide && end - first > MIN_LOADED_AHEAD) {
-      PrefetchBatch.keep(loadLines(membersOffset + 2L * first, membersOffset + 2L * end));
+      sum += loadLines(membersOffset + 2L * first, membersOffset + 2L * end);
     }
+    PrefetchBatch.keep(sum);
     int window = from >>> WINDOW_SHIFT;
     int windowEnd = wide ? end : countBelowWindow(window + 1);
     int[] likely = marks.members;
@@ -476,9 +478,9 @@ public final class SparsePostings extends ListedPostings {
     if (first > last || last - first > Math.min(count, MAX_LINES_AHEAD)) {
       PrefetchBatch.keep(load(batch, count, 1, true));
     } else if (headline == Headline.SOME) {
-      long start = headlineOffset + (bucketStart(first) >>> 3);
-      long end = headlineOffset + (bucketStart(last + 1) >>> 3);
-      PrefetchBatch.keep(loadThrough(first, last + 1) + loadLines(start, end));
+      PrefetchBatch.keep(
+          loadThrough(first, last + 1)
+              + loadHeadlineBits(bucketStart(first), bucketStart(last + 1)));
     } else {
       PrefetchBatch.keep(loadThrough(first, last + 1));
     }
@@ -496,6 +498,11 @@ public final class SparsePostings extends ListedPostings {
     long start = membersOffset + ((long) bucketStart(firstBucket) << memberShift);
     long end = membersOffset + ((long) bucketStart(endBucket) << memberShift);
     return loadLines(directory, offset + (long) endBucket * Integer.BYTES) + loadLines(start, end);
+  }
+
+  /** Those of the members between two indexes. */
+  private int loadHeadlineBits(int first, int end) {
+    return loadLines(headlineOffset + (first >>> 3), headlineOffset + (end >>> 3));
   }
 
   private int loadLines(long start, long end) {

@@ -1,5 +1,6 @@
 package tessera.index.segment;
 
+import tessera.index.io.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -77,7 +78,7 @@ public final class StoredListings {
     into.setLength(length + Integer.BYTES);
     // A copy that faults writes nothing, and the last listing must not pass for this one.
     BitUtil.VH_LE_INT.set(into.bytes(), length, 0);
-    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, into.bytes(), 0, into.length());
+    MemorySegment.copy(NativeMemory.of(file), ValueLayout.JAVA_BYTE, start, into.bytes(), 0, into.length());
   }
 
   /** Throws unless the bytes before an end are a listing and its checksum. */

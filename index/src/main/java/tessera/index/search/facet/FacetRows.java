@@ -2,6 +2,7 @@ package tessera.index.search.facet;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import tessera.index.io.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -97,10 +98,11 @@ final class FacetRows {
 
   /** Loads the rows of a range of docs, and returns a sum to {@code PrefetchBatch.keep}. */
   int load(int[] docs, int from, int to) {
+    MemorySegment rows = NativeMemory.of(memory);
     int sum = 0;
     for (int i = from; i < to; i++) {
       long row = (long) docs[i] * rowBytes;
-      sum += memory.get(JAVA_BYTE, row) + memory.get(JAVA_BYTE, row + rowBytes - 1);
+      sum += rows.get(JAVA_BYTE, row) + rows.get(JAVA_BYTE, row + rowBytes - 1);
     }
     return sum;
   }
@@ -143,7 +145,7 @@ final class FacetRows {
 
   /** Writes each cell less one, and returns the bits that any of them has, before or after that. */
   private int readCells(int[] docs, int from, int to, int cell, int[] into, int first) {
-    MemorySegment rows = memory;
+    MemorySegment rows = NativeMemory.of(memory);
     long stride = rowBytes;
     long offset = (long) cell * CELL_BYTES;
     int any = 0;

@@ -3,6 +3,7 @@ package tessera.index.search.plan;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import tessera.index.io.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -89,7 +90,7 @@ final class MatchRing {
     }
     int[] value = new int[length];
     offset += (long) keyLength * Integer.BYTES;
-    MemorySegment.copy(ring, JAVA_INT, offset, value, 0, length);
+    MemorySegment.copy(NativeMemory.of(ring), JAVA_INT, offset, value, 0, length);
     if (differs != 0 || !isWhole(position)) {
       return null;
     }
@@ -116,12 +117,12 @@ final class MatchRing {
       ring.set(JAVA_INT, offset + Integer.BYTES, length);
       ring.set(JAVA_LONG, offset + Long.BYTES, serial);
       offset += HEADER_INTS * Integer.BYTES;
-      MemorySegment.copy(key.ints, 0, ring, JAVA_INT, offset, key.ints.length);
+      MemorySegment.copy(key.ints, 0, NativeMemory.of(ring), JAVA_INT, offset, key.ints.length);
       offset += (long) key.ints.length * Integer.BYTES;
-      MemorySegment.copy(value, 0, ring, JAVA_INT, offset, length);
+      MemorySegment.copy(value, 0, NativeMemory.of(ring), JAVA_INT, offset, length);
       long hash = hash(key, serial);
       SLOT.setRelease(
-          slots,
+          NativeMemory.of(slots),
           slotOffset(hash, wayFor(hash)),
           (hash & ~POSITION_MASK) | (position & POSITION_MASK));
     } finally {
@@ -173,7 +174,7 @@ final class MatchRing {
   }
 
   private long slot(long hash, int way) {
-    return (long) SLOT.getAcquire(slots, slotOffset(hash, way));
+    return (long) SLOT.getAcquire(NativeMemory.of(slots), slotOffset(hash, way));
   }
 
   private long slotOffset(long hash, int way) {

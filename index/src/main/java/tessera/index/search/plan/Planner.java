@@ -137,7 +137,7 @@ public final class Planner {
     }
     Planner planner = new Planner(view, live, keywordLists, batch, context);
     RequiredLists opened = RequiredLists.of(live, lists.toArray(new Postings[0]), wordCount, null);
-    requirement.clauses().forEach(planner::addClause);
+    planner.addClauses(requirement.clauses());
     return planner.plan(query, opened, unions, requirement.filters());
   }
 
@@ -160,25 +160,28 @@ public final class Planner {
         return null;
       }
     }
-    query.exclude().forEach(this::exclude);
-    unions.forEach(this::addClause);
+    for (int i = 0; i < query.exclude().size(); i++) {
+      exclude(query.exclude().get(i));
+    }
+    addClauses(unions);
     if (!masksDeletes && live.deleted() > 0) {
       masks.addFirst(new Mask.Undeleted(live));
     }
     ListClauses required = ListClauses.of(view, opened, masks);
-    required.clauses().forEach(this::addClause);
+    addClauses(required.clauses());
     Clause lead = clauses.removeFirst();
     if (lead.size() == 0) {
       return null;
     }
-    List<DocFilter> all = new ArrayList<>(clauses);
-    all.addAll(ofWords);
+    List<DocFilter> all = new ArrayList<>(clauses.size() + masks.size() + filters.size());
+    append(clauses, all);
+    append(ofWords, all);
     if (!required.hasMasks()) {
-      all.addAll(masks);
+      append(masks, all);
     }
-    all.addAll(filters);
-    all.addAll(mildFilters);
-    all.addAll(costlyFilters);
+    append(filters, all);
+    append(mildFilters, all);
+    append(costlyFilters, all);
     for (Shortcut shortcut : shortcuts) {
       if (shortcut.surveyCost() < lead.size()) {
         lead = new AdaptiveLead(lead, shortcuts);
@@ -235,6 +238,19 @@ public final class Planner {
     return share;
   }
 
+  /** Most are empty, and {@link List#addAll} would still copy each through a slow call. */
+  private static void append(List<? extends DocFilter> some, List<DocFilter> all) {
+    for (int i = 0; i < some.size(); i++) {
+      all.add(some.get(i));
+    }
+  }
+
+  private void addClauses(List<? extends Clause> more) {
+    for (int i = 0; i < more.size(); i++) {
+      addClause(more.get(i));
+    }
+  }
+
   /** Keeps the clauses in order of size. */
   private void addClause(Clause clause) {
     int at = clauses.size();
@@ -273,7 +289,7 @@ public final class Planner {
 
   private boolean requireText(Condition.Text text) {
     TextFilter filter = new TextFilter(text, conditions);
-    filter.candidates.forEach(this::addClause);
+    addClauses(filter.candidates);
     if (text.readsListings()) {
       costlyFilters.add(filter::keepByText);
     }

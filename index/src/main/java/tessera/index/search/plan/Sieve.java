@@ -1,7 +1,6 @@
 package tessera.index.search.plan;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.IntsRefBuilder;
 import tessera.index.io.PrefetchBatch;
@@ -79,11 +78,10 @@ public final class Sieve {
       boolean inHeadline,
       List<UnionPostings> sufficient,
       int segmentSize) {
-    this.unions = unions.toArray(new UnionPostings[unions.size()]);
+    this.unions = rarestFirst(unions);
     this.sufficient = sufficient;
     this.inHeadline = inHeadline;
     this.segmentSize = segmentSize;
-    Arrays.sort(this.unions, Comparator.comparingInt(UnionPostings::size));
     spared = unions.size() - enough;
     used = Math.max(0, spared + 1);
     share = shareByChance();
@@ -145,6 +143,20 @@ public final class Sieve {
       learn(batch.count - before, next - start);
     }
     return next;
+  }
+
+  /** They mostly come in order. */
+  private static UnionPostings[] rarestFirst(List<UnionPostings> unions) {
+    UnionPostings[] sorted = new UnionPostings[unions.size()];
+    for (int i = 0; i < sorted.length; i++) {
+      UnionPostings union = unions.get(i);
+      int at = i;
+      for (; at > 0 && sorted[at - 1].size() > union.size(); at--) {
+        sorted[at] = sorted[at - 1];
+      }
+      sorted[at] = union;
+    }
+    return sorted;
   }
 
   private void learn(int found, int docs) {

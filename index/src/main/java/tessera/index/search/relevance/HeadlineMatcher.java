@@ -5,6 +5,7 @@ import static tessera.index.text.HeadlineTokens.IN_TITLE;
 import static tessera.index.text.HeadlineTokens.LENGTH_SHIFT;
 import static tessera.index.text.HeadlineTokens.OPENS_VALUE;
 
+import tessera.index.text.WordMemo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +30,8 @@ final class HeadlineMatcher {
   private static final int MAX_LETTERS = 8;
   private static final int NUMBER_BONUS = 4;
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
+
+  private static final WordMemo<List<String>> SPELLINGS = new WordMemo<>(1 << 13);
 
   // By number: what each weighs, and the last listing that had it.
   private final int[] weights;
@@ -78,11 +81,9 @@ final class HeadlineMatcher {
     words.forEach(
         (folded, word) -> {
           wordsWeight += weights[word];
-          for (String spelling : Plurals.spellings(folded)) {
-            if (!spelling.equals(folded) || Plurals.fold(folded).equals(folded)) {
-              spelt.add(spelling);
-              meant.add(word);
-            }
+          for (String spelling : SPELLINGS.of(folded, Plurals.class, HeadlineMatcher::spellingsOf)) {
+            spelt.add(spelling);
+            meant.add(word);
           }
         });
     spellings = new TokenSet(spelt);
@@ -195,6 +196,11 @@ final class HeadlineMatcher {
       pairCount++;
     }
     lastWord = word;
+  }
+
+  private static List<String> spellingsOf(String folded) {
+    List<String> all = Plurals.spellings(folded);
+    return List.copyOf(all.subList(Plurals.fold(folded).equals(folded) ? 0 : 1, all.size()));
   }
 
   private int number(int weight) {

@@ -3,6 +3,7 @@ package tessera.index.search.sort;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import tessera.index.io.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -241,8 +242,9 @@ final class SortedPrefix {
     }
     long moved = (long) size - at;
     size++;
-    MemorySegment.copy(memory, keyOffset(at), memory, keyOffset(at + 1), moved * Long.BYTES);
-    MemorySegment.copy(memory, docOffset(at), memory, docOffset(at + 1), moved * Integer.BYTES);
+    MemorySegment own = NativeMemory.of(memory);
+    MemorySegment.copy(own, keyOffset(at), own, keyOffset(at + 1), moved * Long.BYTES);
+    MemorySegment.copy(own, docOffset(at), own, docOffset(at + 1), moved * Integer.BYTES);
     memory.set(JAVA_LONG, keyOffset(at), key);
     memory.set(JAVA_INT, docOffset(at), doc);
   }
