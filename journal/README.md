@@ -179,6 +179,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [What the executor's pieces came to](the-pieces-together.md)
 - [What is left to gain around the executor](replica-overheads.md)
 - [One graded list for each segment](one-graded-list.md)
+- [What the compiler sees of off-heap memory](what-the-compiler-sees.md)
 - [Warm before ready](warm-up.md)
 - [Why a shop's traffic is shed at 70% of flat out](the-first-warming.md)
 - [Ready means ready](leaving-the-rotation.md)

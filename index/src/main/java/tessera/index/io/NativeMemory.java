@@ -8,7 +8,8 @@ import java.lang.foreign.MemorySegment;
  *
  * <p>Otherwise it goes by what each place in the code has met so far. Where that is nothing yet, as
  * for a table that comes late, a loop keeps calls for good and takes three times as long. Where it
- * is both loaded and mapped bytes, each read is compiled twice. See journal/what-the-compiler-sees.md.
+ * is both loaded and mapped bytes, each read is compiled twice. See
+ * journal/what-the-compiler-sees.md.
  */
 public final class NativeMemory {
   /** The JDK does not export it. Mapped memory is of a subclass. */

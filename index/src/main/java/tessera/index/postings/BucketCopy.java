@@ -1,9 +1,9 @@
 package tessera.index.postings;
 
-import tessera.index.io.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import tessera.index.io.NativeMemory;
 
 /**
  * Some buckets of a {@link SparsePostings} with members of 16 bits, on the heap. A probe takes half

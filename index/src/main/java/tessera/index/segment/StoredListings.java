@@ -1,6 +1,5 @@
 package tessera.index.segment;
 
-import tessera.index.io.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.CorruptDataException;
 import tessera.index.io.MappedReads;
+import tessera.index.io.NativeMemory;
 import tessera.index.io.OffHeapLongs;
 import tessera.index.io.Packed;
 import tessera.index.io.Paging;
@@ -78,7 +78,8 @@ public final class StoredListings {
     into.setLength(length + Integer.BYTES);
     // A copy that faults writes nothing, and the last listing must not pass for this one.
     BitUtil.VH_LE_INT.set(into.bytes(), length, 0);
-    MemorySegment.copy(NativeMemory.of(file), ValueLayout.JAVA_BYTE, start, into.bytes(), 0, into.length());
+    MemorySegment.copy(
+        NativeMemory.of(file), ValueLayout.JAVA_BYTE, start, into.bytes(), 0, into.length());
   }
 
   /** Throws unless the bytes before an end are a listing and its checksum. */

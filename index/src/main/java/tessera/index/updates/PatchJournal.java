@@ -3,11 +3,11 @@ package tessera.index.updates;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import tessera.index.io.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import tessera.index.io.HugePages;
+import tessera.index.io.NativeMemory;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.listing.Overlay;
 
@@ -75,7 +75,8 @@ final class PatchJournal {
     memory.setAtIndex(JAVA_INT, at + PREVIOUS, previous);
     memory.setAtIndex(JAVA_INT, at + DOC, doc);
     memory.setAtIndex(JAVA_INT, at + LENGTH_AND_DEPTH, (length << Byte.SIZE) | depth);
-    MemorySegment.copy(overlay.bytes(), 0, NativeMemory.of(memory), JAVA_BYTE, overlayOffset(stamp), length);
+    MemorySegment.copy(
+        overlay.bytes(), 0, NativeMemory.of(memory), JAVA_BYTE, overlayOffset(stamp), length);
     last = stamp;
     return stamp;
   }
@@ -111,7 +112,8 @@ final class PatchJournal {
     }
     byte[] bytes = new byte[length(stamp)];
     MemorySegment page = pages[stamp >>> pageShift];
-    MemorySegment.copy(NativeMemory.of(page), JAVA_BYTE, overlayOffset(stamp), bytes, 0, bytes.length);
+    MemorySegment.copy(
+        NativeMemory.of(page), JAVA_BYTE, overlayOffset(stamp), bytes, 0, bytes.length);
     return new Overlay(bytes);
   }
 

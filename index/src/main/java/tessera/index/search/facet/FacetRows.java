@@ -2,7 +2,6 @@ package tessera.index.search.facet;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import tessera.index.io.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.NativeMemory;
 import tessera.index.schema.Field;
 import tessera.index.segment.Segment;
 

@@ -3,13 +3,13 @@ package tessera.index.search.plan;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import tessera.index.io.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.HugePages;
+import tessera.index.io.NativeMemory;
 
 /**
  * The newest entries of a {@link MatchCache} that fit in a fixed space. Any thread.

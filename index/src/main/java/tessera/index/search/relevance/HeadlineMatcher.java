@@ -5,7 +5,6 @@ import static tessera.index.text.HeadlineTokens.IN_TITLE;
 import static tessera.index.text.HeadlineTokens.LENGTH_SHIFT;
 import static tessera.index.text.HeadlineTokens.OPENS_VALUE;
 
-import tessera.index.text.WordMemo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import tessera.index.text.HeadlineSplitter;
 import tessera.index.text.HeadlineTokens;
 import tessera.index.text.Plurals;
 import tessera.index.text.Tokens;
+import tessera.index.text.WordMemo;
 
 /**
  * Compares one listing's headline after another with the {@link Tokens} of a query. The query's
@@ -81,7 +81,8 @@ final class HeadlineMatcher {
     words.forEach(
         (folded, word) -> {
           wordsWeight += weights[word];
-          for (String spelling : SPELLINGS.of(folded, Plurals.class, HeadlineMatcher::spellingsOf)) {
+          for (String spelling :
+              SPELLINGS.of(folded, Plurals.class, HeadlineMatcher::spellingsOf)) {
             spelt.add(spelling);
             meant.add(word);
           }

@@ -3,12 +3,12 @@ package tessera.index.search.sort;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import tessera.index.io.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.NumericColumn;
 import tessera.index.columns.ValueWalk;
+import tessera.index.io.NativeMemory;
 import tessera.index.schema.Field;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.segment.LiveSegment;
