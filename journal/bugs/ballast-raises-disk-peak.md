@@ -44,6 +44,14 @@ A probe that takes the room and gives it back has the same peak, and only hides 
 - Ask the kernel with `quotactl_fd`, and hold nothing where it rules out a quota. That gives no answer for NFS, ZFS or Btrfs, or for a quota that is switched on later. It could not be tested: the kernel at hand has no quota format, so every quota in these tests is imitated.
 - For most of the gain, hold the patches once, and let no checkpoint spend the ballast until the small parts have left the log files that it should free. That reorders what a full disk does, and was not tried.
 
+## A third look, for 0.6.0
+
+The guess was that the disk holds room which is taken and unused, such as the unwritten end of a log file, and which could count towards the reserve. A listing of the primary's files at the end of the script showed none.
+Of 165 MiB of blocks, the ballast had 66, two log files 50 and the segments the rest. The log files' unwritten ends take no blocks, so a quota does not count them.
+
+The script allows 13 MiB for patches, and they are 31 MiB. So the third way above cannot pass it either, and only the first mends the issue on every file system.
+The second has a further cost: on a disk that another program fills, only room that was taken is sure, quota or none. Nothing was changed.
+
 **Test.** `known-issues/run ballast-raises-disk-peak` is expected to fail.
 
 **A lead, from reading only.** A spent ballast was once not refilled with about 1 MiB free, so deletes stayed refused. `DiskSpace.refresh` keeps it spent until what it lacks and a quarter of the margin, up to 1 MiB, are free, and meanwhile no merge gets room. This was not reproduced.

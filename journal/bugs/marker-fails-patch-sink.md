@@ -13,7 +13,7 @@ A consumer whose fetches hold one batch was weighed too, since it needs only the
 **Fix.** Where the task would have failed, it fetches the gap's batches from the partition's leader (`BatchReader`). An offset is accounted for if a control batch or any record stands there, aborted or not. A whole batch is known by its header, and only one that was compacted is decompressed.
 This replaces the second reading by a consumer, which found only [filtered records](filtered-patches-stay-failed.md).
 
-**Cost and limits.** It uses Kafka's `NetworkClient`, which is no public API. The sink was already bound to 4.4, and loads that class only at such a gap. It takes the consumer's settings, but was not tried with TLS or SASL.
+**Cost and limits.** It uses Kafka's `NetworkClient`, which is no public API. The sink was already bound to 4.4, and loads that class only at such a gap. It takes the consumer's settings. One run by hand had SASL over TLS, transactions of 3 MB and a restart of the broker. No test has several brokers.
 Once Kafka's cleaner has removed a marker or an aborted record, nothing says what stood there. A sink that is that far behind still fails.
 
 **Tests.** `KafkaTopicIT.neitherAFilteredPatchNorATransactionIsTakenForACompactedPatch`, `BatchReaderTest` and `known-issues/run marker-fails-patch-sink`. `aPatchThatIsCompactedUnreadStopsTheTask` guards what must still fail.

@@ -43,6 +43,10 @@ public class KafkaTool {
     return b == null ? null : new String(b, StandardCharsets.UTF_8);
   }
 
+  static long offsetAt(Map<TopicPartition, OffsetSpec> place, IsolationLevel isolation) throws Exception {
+    return admin.listOffsets(place, new ListOffsetsOptions(isolation)).all().get().values().iterator().next().offset();
+  }
+
   static Object run(JsonNode c) throws Exception {
     String topic = c.path("topic").asText();
     switch (c.get("do").asText()) {
@@ -83,6 +87,11 @@ public class KafkaTool {
           once.beginTransaction();
           for (JsonNode r : c.get("records")) once.send(new ProducerRecord<>(topic, bytes(r.get(0)), bytes(r.get(1))));
           once.commitTransaction();
+          // The marker is written after the answer. If it came last, the sink's lag would stay at 1.
+          for (var p : once.partitionsFor(topic)) {
+            var end = Map.of(new TopicPartition(topic, p.partition()), OffsetSpec.latest());
+            while (offsetAt(end, IsolationLevel.READ_COMMITTED) < offsetAt(end, IsolationLevel.READ_UNCOMMITTED)) Thread.sleep(20);
+          }
         }
       }
       case "lag" -> {

@@ -357,6 +357,15 @@ public final class ForcedRecovery {
           "no node that runs has a sound copy of %s. Bring back a node that has one; or %s"
               .formatted(lost.stream().map(Blob::name).toList(), EMPTY_THE_GROUP));
     }
+    if (!self.group().isPartitioned() && self.source().recorded().isPresent()) {
+      // What is left would own a history of its own, whichever cluster has the writes.
+      return Optional.of(
+          "no node that runs has a sound copy of %s. Bring back a node that has one. This cluster has or has had a source, so it cannot give that up under its id. If another cluster takes the writes, make a new follower of that%s and %s"
+              .formatted(
+                  lost.stream().map(Blob::name).toList(),
+                  OR_NEW_CLUSTER,
+                  option(Stream.concat(mayGiveUp.stream(), lost.stream().map(Blob::name)))));
+    }
     if (lost.stream().map(Blob::name).allMatch(mayGiveUp::contains)) {
       return Optional.empty();
     }

@@ -2,11 +2,14 @@ package tessera.sim.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.env.FollowMessage;
@@ -143,6 +146,56 @@ class FollowerRecoveryTest extends FollowerScenario {
     assertThat(saveBatch().clusterId()).isNotIn(kept.clusterId(), lost.clusterId());
     assertThat(refusalOf(cluster.primary(), after(kept))).isEmpty();
     assertThat(refusalOf(cluster.primary(), after(lost))).contains(Code.WRITE_LOST);
+  }
+
+  @Test
+  void aFollowerThatHasLostAPieceEverywhereDoesNotBecomeASecondOwner() {
+    startBoth();
+    Set<String> lost = loseAFileOf(follower);
+
+    assertNoSalvage(follower, lost);
+
+    assertThat(follower.machines()).noneMatch(Machine::isServing);
+    saveBatch();
+  }
+
+  @Test
+  void aPromotedOneGivesUpAPieceOnlyAsANewCluster() {
+    startBoth();
+    promote();
+    Token earlier = saveBatch();
+    Set<String> lost = loseAFileOf(cluster);
+    assertNoSalvage(cluster, lost);
+
+    follower.machines().forEach(Machine::kill);
+    Set<String> all = cluster.machines().stream().map(Machine::name).collect(toSet());
+    cluster.await(cluster.machines().getFirst().call(node -> node.foundCluster(all, lost)));
+
+    cluster.awaitHealthy();
+    assertThat(saveBatch().clusterId()).isNotEqualTo(earlier.clusterId());
+    assertThat(refusalOf(cluster.primary(), after(earlier))).contains(Code.WRITE_LOST);
+  }
+
+  private Set<String> loseAFileOf(Cluster side) {
+    while (side.primary().store().images().largeBlobs().isEmpty()) {
+      writeFor(ofSeconds(1));
+    }
+    cluster.runFor(A_WHILE);
+    assertLevel();
+    String lost = side.primary().store().images().largeBlobs().getFirst().name();
+    side.leaveFaultModel();
+    side.machines().forEach(Machine::kill);
+    side.machines().forEach(each -> each.disk().delete(lost));
+    side.machines().forEach(Machine::start);
+    side.runFor(A_WHILE);
+    return Set.of(lost);
+  }
+
+  private static void assertNoSalvage(Cluster side, Set<String> lost) {
+    var answer = side.machines().getFirst().call(node -> node.forceRecovery(lost));
+    side.runFor(ofSeconds(40));
+    assertThatThrownBy(() -> side.await(answer), "the salvage went ahead")
+        .hasMessageContainingAll("make a new follower", "--new-cluster");
   }
 
   @Test
