@@ -163,6 +163,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The cache of matches in a large partition](match-cache-at-size.md)
 - [Products with variants](variants.md)
 - [A shop's own ranking, and composed pages](own-ranking.md)
+- [Cheaper candidates and slots](cheaper-candidates.md)
 - [Text at search time](text-at-search-time.md)
 - [Ruling out a phrase from a listing's bytes](phrase-sieve.md)
 

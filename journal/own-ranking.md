@@ -73,7 +73,7 @@ on a Zen 3 guest at a load of about 60 on 32 cores. **They are not through HTTP,
 | Three slots by price | **2.14** | **1.81**, no longer graded or scored |
 
 **The aim was 1.5, or 2 with trees, and candidates miss it.** A list is a second search under a narrower filter, and one by price is a sort of all that pass.
-Their medians in the second run are 1.85, 1.32 and 1.66 times. Not tried: to test the filter on the matches that the count has found already, and to skip a list that the window satisfies.
+Their medians in the second run are 1.85, 1.32 and 1.66 times. [Later work](cheaper-candidates.md) brought the first three under the aim, but not the list by price.
 
 Pages that use none of this cost what they did. In step, the commits before and after took 497 and 499 µs on `shop`, and 921 and 920 on `bazaar`. None of 90,000 answers differed.
 

@@ -59,6 +59,8 @@ public final class RankingCost {
     features.put("50 values", search -> search.putArray("boosts").add(brands));
     features.put("50 values, 20 candidates", search -> search.putArray("boosts").add(brands.deepCopy().put("candidates", 20)));
     features.put("filter, 20 candidates", search -> search.setAll(json("{'boosts':[{'filter':{'stock':{'lt':5}},'points':30,'candidates':20}]}")));
+    features.put("rare filter, 20 candidates", search -> search.setAll(json("{'boosts':[{'filter':{'price':{'gte':20,'lt':20.5}},'points':30,'candidates':20}]}")));
+    features.put("one brand, 20 candidates", search -> search.putArray("boosts").addObject().put("points", 30).put("candidates", 20).putObject("filter").set("brand", sample.at("/facets/brand/9/value")));
     features.put("200 trees of LightGBM", search -> search.put("score", "models.lightgbm" + FEATURES));
     features.put("200 trees of XGBoost", search -> search.put("score", "models.xgboost" + FEATURES));
     features.put("spread by seller", search -> search.setAll(json("{'spread':{'field':'seller','max':3}}")));

@@ -74,6 +74,19 @@ class OwnRankingTest extends ShopFixture {
     assertThat(answer.at("/scores/0/boosts").intValue()).isEqualTo(900);
   }
 
+  /** The window holds big0, big1, big10, big100 and big101. */
+  @Test
+  void aListIsTheSameHoweverMuchOfItTheWindowHolds() {
+    String search = CHAIRS + "'sort':'relevance','window':5,";
+    String some = "'filter':{'id':['big1','big101','big7','c']}";
+    String boost = search + "'boosts':[{" + some + ",'points':500,'candidates':%d}]";
+    assertThat(ids(boost.formatted(2))).startsWith("big1", "big101", "big0");
+    assertThat(ids(boost.formatted(3))).startsWith("big1", "big101", "big7", "big0");
+    String slots = search + "'candidates':[{" + some + ",'positions':[2,3]}]";
+    assertThat(ids(slots)).startsWith("big0", "big1", "big101");
+    assertThat(ids(slots + ",'pinned':['big1']")).startsWith("big1", "big101", "big7");
+  }
+
   @Test
   void spreadCapsASellerWhileThereAreOthers() {
     assertThat(ids(CHAIRS + "'spread':{'field':'seller','max':2}"))

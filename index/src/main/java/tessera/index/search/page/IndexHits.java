@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import tessera.index.schema.Field;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Window;
 import tessera.index.search.fuzzy.MatchTiers;
+import tessera.index.search.plan.ConditionTester;
 import tessera.index.search.plan.GroupCount;
 import tessera.index.search.plan.ListingMatcher;
 import tessera.index.search.relevance.Scorer;
@@ -40,6 +42,7 @@ public final class IndexHits implements HitSource<Hit> {
   private final SearchRequest request;
   private final MatchSet matches;
   private final Collectors collectors;
+  private final boolean isWhole;
   private final Sort sort;
   private @Nullable ValueReader reader;
   private @Nullable ValueReader spreadReader;
@@ -48,6 +51,12 @@ public final class IndexHits implements HitSource<Hit> {
   private MatchSet unskipped;
 
   private int skippedCount;
+
+  /** Null until the order has been read from its start. */
+  private @Nullable LeadingHits leading;
+
+  /** The window, if a list has needed it first. */
+  private @Nullable Window early;
 
   /**
    * @param isWhole whether its hits are compared with those of no other index
@@ -61,6 +70,7 @@ public final class IndexHits implements HitSource<Hit> {
     this.view = view;
     this.request = request;
     this.collectors = collectors;
+    this.isWhole = isWhole;
     matches = new MatchSet(request.query, tiers);
     unskipped = matches;
     sort = sort(request.sort, isWhole && request.hasPlainOrder());
@@ -73,7 +83,14 @@ public final class IndexHits implements HitSource<Hit> {
           matches.under(skipped.excludedFrom(request.query, request.distinct.orElseThrow()));
       skippedCount = skipped.values().size();
     }
-    return sort.first(count, unskipped, after);
+    List<SortedHit<Hit>> hits = sort.first(count, unskipped, after);
+    boolean hasLists =
+        request.relevance.isPresent() && !request.relevance.get().candidates.isEmpty();
+    if (hasLists && leading == null && after == null && skippedCount == 0) {
+      Window window = Window.of(hits.stream().map(SortedHit::hit).toList());
+      leading = new LeadingHits(window, hits.size(), hits.size() < count);
+    }
+    return hits;
   }
 
   @Override
@@ -100,9 +117,16 @@ public final class IndexHits implements HitSource<Hit> {
 
   @Override
   public WindowRows<Hit> window(int size) {
+    Window window = early != null && early.size() + early.lacking() == size ? early : read(size);
+    early = null;
+    return rowsOf(window);
+  }
+
+  private Window read(int size) {
     Window window = Window.inAnyOrder(size);
     collectors.fill(window, request.sort.getFirst(), matches, null, true);
-    return rowsOf(window);
+    leading = new LeadingHits(window);
+    return window;
   }
 
   @Override
@@ -237,11 +261,35 @@ public final class IndexHits implements HitSource<Hit> {
     return withOwnKeys(list, firstOf(list));
   }
 
-  /** In the list's order, and with its keys. */
+  /** In the list's order, and with its keys. It may leave out those that no slot can come to. */
   public List<SortedHit<Hit>> firstOf(Candidates list) {
-    MatchSet some =
-        list.filter().equals(new Condition.All(List.of())) ? matches : matches.and(list.filter());
-    return sort(list.sort(), false).first(list.limit(), some, null);
+    Sort own = sort(list.sort(), false);
+    int count = usableOf(list);
+    if (list.filter().equals(new Condition.All(List.of()))) {
+      return own.first(count, matches, null);
+    }
+    return amongLeading(list, count)
+        .orElseGet(() -> own.first(count, matches.and(list.filter()), null));
+  }
+
+  /** Without {@code distinct}, a slot passes over only the listings that are pinned already. */
+  private int usableOf(Candidates list) {
+    return list.positions().isEmpty() || request.distinct.isPresent()
+        ? list.limit()
+        : Math.min(list.limit(), request.composition.orElseThrow().positions().size());
+  }
+
+  private Optional<List<SortedHit<Hit>>> amongLeading(Candidates list, int count) {
+    if (!list.sort().equals(request.sort)) {
+      return Optional.empty();
+    }
+    if (leading == null && isWhole && request.distinct.isEmpty()) {
+      early = read(request.relevance.orElseThrow().window(fellBack()));
+    }
+    var test = new ConditionTester(view, list.filter(), collectors.batch, collectors.context);
+    return leading == null
+        ? Optional.empty()
+        : leading.firstThatPass(count, test, collectors.batch.docs);
   }
 
   /** What {@link #firstOf} gave, with the keys of the request's {@code sort} instead. */

@@ -115,7 +115,7 @@ record ConditionFilters(
 
   private DocFilter ofKeywords(Condition.Keywords keywords, boolean holds) {
     if (keywords.valueCount() > KeywordLists.MAX_VALUES) {
-      return new KeywordFilter(keywords, live.segment().keywords(keywords.field()), holds, batch);
+      return new KeywordFilter(keywords, live.segment(), holds, batch);
     }
     List<Postings> lists = keywordLists.of(keywords, live);
     if (lists.isEmpty()) {

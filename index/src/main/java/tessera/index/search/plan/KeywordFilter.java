@@ -6,6 +6,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.columns.KeywordColumn;
 import tessera.index.search.request.Condition;
+import tessera.index.segment.Segment;
 import tessera.index.terms.Term;
 
 /**
@@ -16,8 +17,12 @@ import tessera.index.terms.Term;
  * segment with few candidates thus never pays for a long list of values.
  */
 final class KeywordFilter implements DocFilter {
+  /** So many ordinals come from the {@link OrdinalCache} while one value is read. */
+  private static final int CACHED_PER_READ = 6;
+
   private final Condition.Keywords condition;
   private final KeywordColumn column;
+  private final @Nullable OrdinalCache cache;
   private final int unwanted;
   private final DocBatch batch;
 
@@ -25,9 +30,10 @@ final class KeywordFilter implements DocFilter {
   private @Nullable OrdinalSet wanted;
 
   KeywordFilter(
-      Condition.Keywords condition, KeywordColumn column, boolean keepsHolders, DocBatch batch) {
+      Condition.Keywords condition, Segment segment, boolean keepsHolders, DocBatch batch) {
     this.condition = condition;
-    this.column = column;
+    column = segment.keywords(condition.field());
+    cache = condition.valueCount() <= OrdinalCache.MAX_VALUES ? OrdinalCache.of(segment) : null;
     this.unwanted = keepsHolders ? 0 : 1;
     this.batch = batch;
   }
@@ -54,7 +60,8 @@ final class KeywordFilter implements DocFilter {
   /** As {@link OrdinalSet#mark}. */
   private void mark(int[] ordinals, int count) {
     ordinalsSeen += count;
-    if (wanted == null && ordinalsSeen > condition.valueCount()) {
+    if (wanted == null
+        && ordinalsSeen * (cache == null ? 1 : CACHED_PER_READ) > condition.valueCount()) {
       wanted = lookUp();
     }
     if (wanted != null) {
@@ -91,7 +98,7 @@ final class KeywordFilter implements DocFilter {
     int[] found = new int[condition.valueCount()];
     int count = 0;
     for (Term term : condition.terms()) {
-      found[count] = column.ordinalOf(term);
+      found[count] = cache == null ? column.ordinalOf(term) : cache.ordinalOf(term, column);
       count += found[count] < 0 ? 0 : 1;
     }
     return new OrdinalSet(Arrays.copyOf(found, count));

@@ -2,6 +2,7 @@ package tessera.index.search.request;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import tessera.index.schema.Field;
@@ -19,6 +20,16 @@ final class Fingerprint {
     long inAnyOrder = 0;
     for (BytesRef value : values) {
       inAnyOrder += StringHelper.murmurhash3_x64_128(value)[0];
+    }
+    add(inAnyOrder);
+  }
+
+  void add(Map<BytesRef, Integer> numbers) {
+    add(numbers.size());
+    long inAnyOrder = 0;
+    for (Map.Entry<BytesRef, Integer> each : numbers.entrySet()) {
+      long hashOfKey = StringHelper.murmurhash3_x64_128(each.getKey())[0];
+      inAnyOrder += hashOfKey * (2L * each.getValue() + 1);
     }
     add(inAnyOrder);
   }

@@ -5,7 +5,8 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import tessera.index.schema.Attributes;
@@ -37,22 +38,19 @@ public record ValuePoints(Field field, Map<BytesRef, Integer> points) {
 
   /** That a listing has a value whose points are above 0. */
   Condition favoured() {
-    return new Condition.Keywords(
-        field,
-        points.keySet().stream()
-            .filter(value -> points.getOrDefault(value, 0) > 0)
-            .collect(Collectors.toSet()));
+    Set<BytesRef> values = HashSet.newHashSet(points.size());
+    points.forEach(
+        (value, own) -> {
+          if (own > 0) {
+            values.add(value);
+          }
+        });
+    return new Condition.Keywords(field, values);
   }
 
   void addTo(Fingerprint fingerprint) {
     fingerprint.addTypeOf(field);
-    points.entrySet().stream()
-        .sorted(Map.Entry.comparingByKey())
-        .forEach(
-            entry -> {
-              fingerprint.add(List.of(entry.getKey()));
-              fingerprint.add(entry.getValue());
-            });
+    fingerprint.add(points);
   }
 
   private static Map<BytesRef, Integer> points(JsonNode map, Field field) {
