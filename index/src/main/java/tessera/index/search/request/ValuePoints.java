@@ -3,9 +3,9 @@ package tessera.index.search.request;
 import static tessera.index.Refusal.Code.TOO_LARGE;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashSet;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
