@@ -71,7 +71,8 @@ public final class WriteAdmission {
    * {@link WriteMessage.AskWanted} and {@link Working}.
    */
   public void take(String sender, Forward write, Consumer<Message> reply) {
-    if (writer().isEmpty()) {
+    StoreWriter writer = writer().orElse(null);
+    if (writer == null) {
       reply.accept(new Bounced(write.id()));
       return;
     }
@@ -134,7 +135,7 @@ public final class WriteAdmission {
         };
     Schema schema;
     Formats formats;
-    long listingBytes = writer().orElseThrow().meanListingBytes();
+    long listingBytes = writer.meanListingBytes();
     try (Snapshot newest = self.store().snapshots().newest()) {
       schema = newest.index().schema();
       formats = newest.config().formats();
@@ -284,7 +285,10 @@ public final class WriteAdmission {
             });
   }
 
-  /** A follower bounces writes, as does an owner that is being drained for a promotion. */
+  /**
+   * A follower bounces writes, as does an owner that is being drained for a promotion. It reads the
+   * clock, so two calls in one task may differ.
+   */
   private Optional<StoreWriter> writer() {
     return primary
         .get()

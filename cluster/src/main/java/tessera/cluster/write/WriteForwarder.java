@@ -417,7 +417,8 @@ public final class WriteForwarder {
       return;
     }
     Optional<Member> primary = workingPrimary();
-    if (primary.isEmpty()
+    Member hop = primary.flatMap(route::nextHopTo).orElse(null);
+    if (hop == null
         || (primary.get().equals(bouncedBy) && !self.passed(AFTER_BOUNCE, bouncedAt))) {
       hold(write);
       return;
@@ -429,7 +430,6 @@ public final class WriteForwarder {
     long id = self.nextId();
     Message request = write.request().apply(id);
     sent.put(id, new Sent(id, write, primary.get(), self.now() + TIMEOUT.toNanos()));
-    Member hop = route.nextHopTo(primary.get()).orElseThrow();
     route.expectWordFrom(primary.get());
     deliver(
         hop, hop.name().equals(primary.get().name()) ? request : new WriteMessage.Relay(request));

@@ -60,6 +60,8 @@ public final class SimulatedLoop implements Loop {
   private long monotonicOffsetNanos;
 
   private long elapsedOffsetNanos;
+  private int readingsBeforeJump;
+  private Duration plannedJump = Duration.ZERO;
 
   public SimulatedLoop(World world, String name) {
     this.world = world;
@@ -82,6 +84,9 @@ public final class SimulatedLoop implements Loop {
 
   @Override
   public long elapsedNanos() {
+    if (readingsBeforeJump > 0 && --readingsBeforeJump == 0) {
+      jumpWallClock(plannedJump);
+    }
     return world.nanos() + elapsedOffsetNanos;
   }
 
@@ -157,7 +162,10 @@ public final class SimulatedLoop implements Loop {
       world.actAs(before);
     }
     if (!ended) {
+      int planned = readingsBeforeJump;
+      readingsBeforeJump = 0; // The observer's do not count.
       afterEachTask.run();
+      readingsBeforeJump = planned;
     }
   }
 
@@ -259,6 +267,12 @@ public final class SimulatedLoop implements Loop {
   /** Sets the wall clock forward. Setting it back would show in neither of the loop's clocks. */
   public void jumpWallClock(Duration forward) {
     elapsedOffsetNanos += forward.toNanos();
+  }
+
+  /** The same at a later reading of it, and so within a task, where no clock otherwise moves. */
+  public void jumpWallClockAtReading(int reading, Duration forward) {
+    readingsBeforeJump = reading;
+    plannedJump = forward;
   }
 
   /** Nothing of this process runs any more. */

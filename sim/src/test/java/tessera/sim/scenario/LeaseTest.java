@@ -85,6 +85,20 @@ class LeaseTest extends GroupOfThreeScenario {
     }
   }
 
+  @Test
+  void itMayRunOutAtAnyMomentWhileAWriteIsTakenIn() {
+    start(3);
+    for (int reading = 1; reading <= 8; reading++) {
+      p.loop().jumpWallClockAtReading(reading, ofMinutes(1));
+
+      cluster.await(cluster.put(p, W + reading));
+      cluster.runFor(ofMillis(500));
+
+      assertThat(cluster.primary()).isEqualTo(p);
+    }
+    cluster.save(W);
+  }
+
   @InBothGroups
   void aPairBehindACutThatRefusesConnectionsHasStoppedWhenItIsPassed() {
     start(5);
