@@ -418,8 +418,7 @@ public final class WriteForwarder {
     }
     Optional<Member> primary = workingPrimary();
     Member hop = primary.flatMap(route::nextHopTo).orElse(null);
-    if (hop == null
-        || (primary.get().equals(bouncedBy) && !self.passed(AFTER_BOUNCE, bouncedAt))) {
+    if (hop == null || (primary.get().equals(bouncedBy) && !self.passed(AFTER_BOUNCE, bouncedAt))) {
       hold(write);
       return;
     }
