@@ -2,7 +2,8 @@
 
     at_size.py DIR load a PARTITIONS [OPTION...]
     at_size.py DIR alone a
-    at_size.py DIR switch|move|disaster a b PARTITIONS
+    at_size.py DIR follow a b PARTITIONS
+    at_size.py DIR watch|switch|move|disaster a b
 
 Clusters are named a to e, and stay up between steps. LISTINGS, UPDATES and VARIANT set the load.
 Lag is timed from outside: from when the source's primary showed a seq until a replica of the follower did.
@@ -151,12 +152,13 @@ if step == "alone":
     sys.exit(driver.wait())
 
 heir, link = Cluster(sys.argv[4]), separate()
-driver, ahead = drive(source, os.environ.get("SECONDS_OF_LOAD", "180")), Watch(source.first)
+driver, ahead = drive(source, os.environ.get("SECONDS_OF_LOAD", "90")), Watch(source.first)
 try:
     await_load(ahead)
     note("the load runs")
-    if not heir.directory.exists():
+    if step == "follow":
         heir.found(sys.argv[5], "--follow=" + source.first)
+        sys.exit(driver.wait())
     behind, new_primary = Watch(heir.last), Watch(heir.first)
     time.sleep(10)
     steady(source, ahead, heir, behind)
@@ -167,7 +169,7 @@ try:
         note("lost at seq", ahead.seqs[-1])
         link = separate()
         promote(heir, [ahead, new_primary], "--accept-data-loss")
-    else:
+    elif step != "watch":
         promote(heir, [ahead, new_primary])
         if step == "switch":
             promote(source, [ahead, new_primary])

@@ -18,7 +18,8 @@ import tessera.store.segment.CatchUpRound;
  *
  * <p>A replica that lacks the file stops replaying until it has fetched it. But while a merge
  * waits, every node searches its inputs. So the wait is in proportion to the file, and only the
- * large ones are awaited for long.
+ * large ones are awaited for long. A follower cluster awaits no replica: its whole log waits behind
+ * the merge, so the replica would gain nothing.
  */
 final class MergeGate {
   /**
@@ -78,7 +79,7 @@ final class MergeGate {
     return offers.stream()
         .filter(this::isOnACommitSet)
         .filter(offer -> !(mindsStandbys && isAwaitedByStandby(offer, patient)))
-        .filter(offer -> isSettled(offer) || isGraceOver(offer, offers))
+        .filter(offer -> self.follows() || isSettled(offer) || isGraceOver(offer, offers))
         .toList();
   }
 

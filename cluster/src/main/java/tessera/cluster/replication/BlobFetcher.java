@@ -155,7 +155,9 @@ public final class BlobFetcher {
       Transfer transfer =
           transfers.computeIfAbsent(blob, _ -> new Transfer(source, !source.equals(peer), blob));
       transfer.isNeeded = needed.contains(blob);
-      transfer.givesWay = allGiveWay || (!transfer.isNeeded && lacking.size() < BACKLOG);
+      // A follower's source waits for no copy, so the follower's log is about to.
+      boolean isPressing = transfer.isNeeded || lacking.size() >= BACKLOG || self.follows();
+      transfer.givesWay = allGiveWay || !isPressing;
       transfer.byDelta = byDelta && !withoutDeltas.contains(blob);
       if (!transfer.givesWay || allGiveWay) {
         blobs.hurry(blob);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +16,7 @@ import tessera.cluster.env.FileMessage;
 import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.WriteMessage;
+import tessera.cluster.replication.Children;
 import tessera.index.Refusal.Code;
 import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
@@ -172,6 +174,49 @@ class FollowerLinkTest extends FollowerScenario {
   }
 
   @Test
+  void whileItWaitsForOneFileItMakesTheNextFromTheirDeltas() {
+    startBoth();
+    Machine leader = follower.partition(0).leader();
+    Predicate<Packet> ofSegments =
+        across(FileMessage.Chunk.class)
+            .and(Cluster.sentTo(leader))
+            .and(packet -> chunkIn(packet).blob().name().startsWith("segment-"));
+    List<Packet> chunks = watch(ofSegments);
+    drop(
+        ofSegments.and(packet -> chunkIn(packet).blob().equals(chunkIn(chunks.getFirst()).blob())));
+
+    writeFor(ofSeconds(4));
+
+    assertThat(chunks)
+        .map(FollowerLinkTest::chunkIn)
+        .as("the chunks of segments")
+        .allMatch(chunk -> chunk.delta() != null)
+        .anyMatch(chunk -> leader.store().blobs().holds(chunk.blob()));
+  }
+
+  @Test
+  void aReplicaThatIsSlowToCopyAMergeHoldsNoOtherNodeBack() {
+    assumeTrue(partitions == 1);
+    start(3);
+    startFollower(Layout.of(5));
+    Predicate<Packet> large =
+        packet ->
+            packet.message() instanceof FileMessage.Chunk chunk
+                && chunk.blob().lengthBytes() >= Children.LARGE_BYTES;
+    var never = drop(large.and(Cluster.sentTo(follower.replicas().getFirst())));
+    for (int batch = 0; batch < 4; batch++) {
+      saveLongListings(batch);
+    }
+
+    follower.await("a replica copies a large merge", () -> never.caught() > 0);
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(follower.primary().store().stats().segments())
+        .as("the follower's segments")
+        .isEqualTo(p.store().stats().segments());
+  }
+
+  @Test
   void itSurvivesTheLossOfEveryLeaderOnBothSides() {
     startBoth();
     for (Cluster side : cluster.withPartner()) {
@@ -266,6 +311,10 @@ class FollowerLinkTest extends FollowerScenario {
     assertThat(cluster.machines())
         .anyMatch(node -> !node.store().log().last().equals(node.store().log().committed()));
     assertThat(crossed).as("the records that crossed").isEmpty();
+  }
+
+  private static FileMessage.Chunk chunkIn(Packet packet) {
+    return (FileMessage.Chunk) ((FollowMessage.Across) packet.message()).message();
   }
 
   private static long bytesOf(List<Packet> packets) {

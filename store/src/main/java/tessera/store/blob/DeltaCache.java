@@ -1,7 +1,9 @@
 package tessera.store.blob;
 
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +48,7 @@ public final class DeltaCache {
   private final Function<Blob, Optional<Extent>> held;
   private final Supplier<List<StoredPart>> committed;
   private final Map<Blob, OfBlob> kept = new HashMap<>();
+  private Function<Blob, Optional<byte[]>> queued = _ -> Optional.empty();
   private long keptBytes;
 
   DeltaCache(
@@ -92,30 +95,45 @@ public final class DeltaCache {
         done);
   }
 
-  /** Whether the newest committed state has all its sources. */
+  /**
+   * A follower's leader has small parts in records that it has yet to log. With those, and with the
+   * files that it has fetched ahead, it can make many merges' outputs at once.
+   */
+  public void setQueuedParts(Function<Blob, Optional<byte[]>> parts) {
+    queued = parts;
+  }
+
+  /** Whether all its sources are here. */
   public boolean canFollow(MergeDelta delta) {
-    return sourcesOf(delta).size() == delta.sources().size();
+    Map<Blob, Extent> stored = storedSourcesOf(delta);
+    return delta.sources().stream()
+        .allMatch(source -> stored.containsKey(source) || queued.apply(source).isPresent());
   }
 
   /**
    * Makes a chunk, off the loop, from a delta that this node {@link #canFollow}, and keeps the
-   * delta. Gives nothing if it does not fit its sources, or they cannot be read.
+   * delta unless its peers must lack a source. Gives nothing if it does not fit its sources, or
+   * they cannot be read.
    */
   public void follow(
       Blob blob, long offset, MergeDelta delta, byte[] literals, Consumer<Optional<byte[]>> done) {
-    List<Extent> sources = sourcesOf(delta);
+    Map<Blob, Extent> stored = storedSourcesOf(delta);
+    List<Supplier<MemorySegment>> sources =
+        delta.sources().stream().map(source -> bytesOf(source, stored)).toList();
     int length = Blobs.chunkBytes(blob, offset);
     run(
         blob,
-        sources,
+        List.copyOf(stored.values()),
         () ->
             // It never pauses, but its time counts towards the pauses of a large file's writing.
             BackgroundWork.call(
                 () ->
                     DeltaSteps.assemble(
-                        delta, sources.stream().map(Extent::bytes).toList(), literals, length)),
+                        delta, sources.stream().map(Supplier::get).toList(), literals, length)),
         chunk -> {
-          chunk.ifPresent(_ -> keep(blob, offset, delta));
+          if (chunk.isPresent() && stored.keySet().containsAll(delta.sources())) {
+            keep(blob, offset, delta);
+          }
           done.accept(chunk);
         });
   }
@@ -138,10 +156,26 @@ public final class DeltaCache {
         .forEach(this::forget);
   }
 
-  private List<Extent> sourcesOf(MergeDelta delta) {
+  private Map<Blob, Extent> storedSourcesOf(MergeDelta delta) {
     Map<Blob, Extent> parts = new HashMap<>();
     committed.get().forEach(stored -> parts.put(stored.part().blob(), stored.extent()));
-    return delta.sources().stream().filter(parts::containsKey).map(parts::get).toList();
+    Map<Blob, Extent> found = new LinkedHashMap<>();
+    for (Blob source : delta.sources()) {
+      Optional.ofNullable(parts.get(source))
+          .or(() -> held.apply(source))
+          .ifPresent(extent -> found.put(source, extent));
+    }
+    return found;
+  }
+
+  /** A stored one is read only off the loop, once it is known to be present. */
+  private Supplier<MemorySegment> bytesOf(Blob source, Map<Blob, Extent> stored) {
+    Extent extent = stored.get(source);
+    if (extent != null) {
+      return extent::bytes;
+    }
+    byte[] bytes = queued.apply(source).orElseThrow();
+    return () -> MemorySegment.ofArray(bytes);
   }
 
   /** The whole chunk can always be sent instead, so damage here is left for the scrubber. */

@@ -26,6 +26,7 @@ public abstract sealed class Copier permits OrderingCopier, PartitionCopier {
     this.tail = tail;
     var share = new SourceShare(group, tail.staged().lineage().sourcePartitions());
     this.queues = new CopyQueues(tail, blobs, share, this::advanceSoon);
+    blobs.deltas().setQueuedParts(queues::inlinePart);
   }
 
   /** Logs and starts whatever is due. */

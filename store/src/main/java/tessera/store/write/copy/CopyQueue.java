@@ -3,8 +3,10 @@ package tessera.store.write.copy;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -44,6 +46,9 @@ final class CopyQueue implements SourceStream {
   private final int stream;
   private final Runnable onNews;
   private final Deque<Copied> records = new ArrayDeque<>();
+
+  /** Those of the records, by this cluster's names. */
+  private final Map<Blob, byte[]> inlineParts = new HashMap<>();
 
   /** The files that a commit set has, so that a record which names them will not wait. */
   private final Set<Blob> approved = new HashSet<>();
@@ -135,6 +140,7 @@ final class CopyQueue implements SourceStream {
             Translator.translate(
                 share, stream, tail.staged().lineage(), appliesPrepared ? prepare : null, record));
         bytes += records.getLast().bytes();
+        records.getLast().inlineParts().forEach((blob, part) -> inlineParts.put(local(blob), part));
         prepare = null;
       }
     }
@@ -260,6 +266,10 @@ final class CopyQueue implements SourceStream {
     return records;
   }
 
+  Optional<byte[]> inlinePart(Blob own) {
+    return Optional.ofNullable(inlineParts.get(own));
+  }
+
   boolean isReady(Copied record) {
     return record.files().stream().allMatch(this::isReady);
   }
@@ -312,6 +322,7 @@ final class CopyQueue implements SourceStream {
       do {
         dropped = records.removeFirst();
         bytes -= dropped.bytes();
+        dropped.inlineParts().keySet().forEach(blob -> inlineParts.remove(local(blob)));
       } while (!dropped.id().equals(copied.after()));
     } else if (copied == null || wantsImage() || !(copied.equals(next) || copied.equals(applied))) {
       restart();
@@ -327,6 +338,7 @@ final class CopyQueue implements SourceStream {
 
   void breakOff() {
     records.clear();
+    inlineParts.clear();
     bytes = 0;
     awaited = null;
     prepare = null;

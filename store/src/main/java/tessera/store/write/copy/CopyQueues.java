@@ -55,6 +55,11 @@ final class CopyQueues {
     return queues.stream().flatMap(queue -> queue.offers().stream()).toList();
   }
 
+  /** The bytes of a part that a queued record holds, by this cluster's name for it. */
+  Optional<byte[]> inlinePart(Blob own) {
+    return queues.stream().flatMap(queue -> queue.inlinePart(own).stream()).findFirst();
+  }
+
   void tick() {
     Set<Blob> offers = Set.copyOf(offers());
     offers.forEach(blobs::renew);
@@ -147,7 +152,7 @@ final class CopyQueues {
 
     Packing add(int stream, Copied record) {
       edits.addAll(record.edits());
-      inlineParts.addAll(record.inlineParts());
+      inlineParts.addAll(record.inlineParts().values());
       return reach(stream, queues.get(stream).positionOf(record));
     }
 

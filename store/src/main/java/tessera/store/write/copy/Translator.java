@@ -1,8 +1,10 @@
 package tessera.store.write.copy;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import tessera.store.id.GroupId;
 import tessera.store.id.Lineage;
@@ -22,7 +24,7 @@ final class Translator {
   private final int stream;
   private final GroupId source;
   private final List<Edit> edits = new ArrayList<>();
-  private final List<byte[]> inlineParts = new ArrayList<>();
+  private final SequencedMap<Blob, byte[]> inlineParts = new LinkedHashMap<>();
   private final List<Blob> files = new ArrayList<>();
 
   private Translator(SourceShare share, int stream) {
@@ -149,7 +151,7 @@ final class Translator {
   /** In the order of the edits' parts. */
   private Part take(Part part, LogRecord record) {
     if (part.inline()) {
-      inlineParts.add(record.bytesOf(part));
+      inlineParts.put(part.blob(), record.bytesOf(part));
     } else {
       files.add(part.blob());
     }
