@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Usage: profile_pages.py PER_SECOND HOST:PORT... < searches.ndjson
+"""Usage: profile_pages.py PER_SECOND HOST:PORT... < QUERIES
 
 Sends each search with "profile": true to the next node, one at a time, and prints a line of JSON for it: when it
-was sent, how long it took, its status and its profile. `tessera-bench workload queries` prints such searches.
+was sent, how long it took, its status and its profile. `tessera-bench workload queries` prints the input.
 """
 import json
 import sys
@@ -14,7 +14,7 @@ pause = 1 / float(sys.argv[1])
 for node, line in zip(cycle([HTTPConnection(address, timeout=10) for address in sys.argv[2:]]), sys.stdin):
     sent = time.time()
     try:
-        node.request("POST", "/v1/search", json.dumps(json.loads(line) | {"profile": True}))
+        node.request("POST", "/v1/search", json.dumps(json.loads(line)["search"] | {"profile": True}))
         answer = node.getresponse()
         status, profile = answer.status, json.load(answer).get("profile")
     except (OSError, HTTPException):
