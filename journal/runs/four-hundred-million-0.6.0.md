@@ -9,5 +9,5 @@ One machine has held 60M small listings in one store, and 16M real ones in the e
 3. Are under 0.1% of searches lost when one row of three is cut off at two thirds load?
 4. Does the deleted share level off?
 
-The machines have 8 cores, 32 GiB of memory and about 24 GB of free disk. A partition of 20M should take 15 GB, so 20 partitions are the fewest that leave room for a merge.
-Two rows answer the first two questions, on 46 machines with the drivers. The third row is added only for the third.
+The machines have 8 cores, 32 GiB of memory and about 24 GB of free disk. A store of 16M took 10 GB here, and 15 during its largest merge, so we keep the 24 partitions that 0.5.0 had.
+Two rows answer the first two questions, on 54 machines with the drivers. The third row is added only for the third.
