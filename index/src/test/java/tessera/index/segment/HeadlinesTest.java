@@ -10,7 +10,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
@@ -98,22 +97,7 @@ class HeadlinesTest {
     SegmentMerger.Moves moves = SegmentMerger.merge(inputs, SCHEMA, Segment.FORMAT, out, arena);
     byte[] merged = out.toByteArray();
     LiveSegment output = load(merged);
-    BitSet shared = new BitSet();
-    long[] ends = new long[inputs.size()];
-
-    SharedRanges.forEach(
-        inputs,
-        output,
-        moves,
-        (to, input, from, length) -> {
-          assertThat(to).isGreaterThanOrEqualTo(shared.length());
-          assertThat(from).isGreaterThanOrEqualTo(ends[input]);
-          MemorySegment source = inputs.get(input).segment().bytes().file().asSlice(from, length);
-          assertThat(source.toArray(ValueLayout.JAVA_BYTE))
-              .isEqualTo(Arrays.copyOfRange(merged, (int) to, (int) to + length));
-          shared.set((int) to, (int) to + length);
-          ends[input] = from + length;
-        });
+    BitSet shared = SharedBytes.checked(inputs, output, moves, merged);
 
     BytesColumn column = output.segment().headlines().written();
     for (int doc = 0; doc < moves.size(); doc++) {

@@ -23,7 +23,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
-import tessera.index.segment.SharedRanges;
+import tessera.index.segment.SharedBytes;
 import tessera.index.updates.Deletes;
 import tessera.index.write.Document;
 import tessera.index.write.SegmentBuilder;
@@ -94,21 +94,7 @@ class VectorColumnTest {
     SegmentMerger.Moves moves = SegmentMerger.merge(inputs, TRAINED, Segment.FORMAT, out, arena);
     byte[] merged = out.toByteArray();
     LiveSegment output = open(merged, TRAINED);
-    BitSet shared = new BitSet();
-    long[] ends = new long[inputs.size()];
-    SharedRanges.forEach(
-        inputs,
-        output,
-        moves,
-        (to, input, from, length) -> {
-          assertThat(to).isGreaterThanOrEqualTo(shared.length());
-          assertThat(from).isGreaterThanOrEqualTo(ends[input]);
-          MemorySegment source = inputs.get(input).segment().bytes().file().asSlice(from, length);
-          assertThat(source.toArray(ValueLayout.JAVA_BYTE))
-              .isEqualTo(Arrays.copyOfRange(merged, (int) to, (int) to + length));
-          shared.set((int) to, (int) to + length);
-          ends[input] = from + length;
-        });
+    BitSet shared = SharedBytes.checked(inputs, output, moves, merged);
     VectorColumn column = output.segment().vectors(LOOK);
     CellLists lists = column.lists();
     assertThat(shared.nextClearBit((int) column.codes().offsetOf(0)))
