@@ -16,6 +16,9 @@ public final class GradedMatches {
   /** A plan's shortcuts are worth more than its grades, if under one doc in so many passes. */
   private static final int MAX_DROPPED = 16;
 
+  /** A shorter lead is read in about the time that weighing a sieve against it takes. */
+  private static final int MIN_LISTED = 2_000;
+
   public final Matches matches;
 
   /** None has a worse grade. */
@@ -91,7 +94,9 @@ public final class GradedMatches {
   /** About so many of the others, from the frontier or later. The grades are of one level. */
   public int readNew(int from, int to, int best, int worst, int want) {
     if (!wordsLead) {
-      return readFiltered(from, to, best, worst, want);
+      return areFewOfGrade(from, worst)
+          ? readByWords(from, to, best, worst, want)
+          : readFiltered(from, to, best, worst, want);
     }
     int next = matcher.readNew(from, to, worst, want);
     batch.keepScoring(best, worst);
@@ -123,6 +128,23 @@ public final class GradedMatches {
     return matches.knownCount() > 0
         && matches.frontier() <= matcher.known.frontier(worst)
         && (long) matches.knownCount() * MAX_DROPPED >= matcher.known.count(worst);
+  }
+
+  /** A filter may be narrower than the words, and yet far wider than their best grades. */
+  private boolean areFewOfGrade(int from, int wanted) {
+    Plan plan = matches.plan;
+    int listed = plan.lead().size();
+    return wanted < worst
+        && from >= matches.frontier()
+        && listed >= MIN_LISTED
+        && matcher.costOfSifting(wanted) < listed;
+  }
+
+  private int readByWords(int from, int to, int best, int worst, int want) {
+    int next = matcher.siftAnew(from, to, worst, want);
+    batch.keepScoring(best, worst);
+    batch.keepScored((docs, count) -> matches.plan.keepMatches(docs, count, DocFilter.ALL));
+    return next;
   }
 
   private int readFiltered(int from, int to, int best, int worst, int want) {

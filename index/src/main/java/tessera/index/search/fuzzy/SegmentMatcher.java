@@ -178,7 +178,19 @@ final class SegmentMatcher {
     }
     return from < frontier
         ? known.copy(from, Math.min(to, frontier), survey.leastGrade, worst, want, batch)
-        : sift(from, to, Grade.before(survey.leastGrade), worst, want);
+        : siftAnew(from, to, worst, want);
+  }
+
+  /** As {@link #readNew}, for the known ones too. It keeps nothing. */
+  int siftAnew(int from, int to, int worst, int want) {
+    return sift(from, to, Grade.before(survey.leastGrade), worst, want);
+  }
+
+  /** What {@link #siftAnew} takes for all the segment. See {@link Sieve#cost}. */
+  long costOfSifting(int worst) {
+    int sought = narrowed(worst);
+    int bound = Grade.before(survey.leastGrade);
+    return isRuledOut(bound, sought) ? 0 : demand(bound, sought).sieve.cost();
   }
 
   /**
@@ -327,7 +339,7 @@ final class SegmentMatcher {
   private int sift(int from, int to, int bound, int worst, int want) {
     context.check();
     int sought = narrowed(worst);
-    if (sought <= bound || (sought < EXACT && !terms.mayHaveAllInHeadline(sought))) {
+    if (isRuledOut(bound, sought)) {
       batch.count = 0;
       return to;
     }
@@ -339,6 +351,10 @@ final class SegmentMatcher {
       batch.keepScoring(bound + 1, sought);
     }
     return next;
+  }
+
+  private boolean isRuledOut(int bound, int sought) {
+    return sought <= bound || (sought < EXACT && !terms.mayHaveAllInHeadline(sought));
   }
 
   private Demand demand(int bound, int worst) {
