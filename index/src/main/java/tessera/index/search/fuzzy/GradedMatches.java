@@ -17,7 +17,7 @@ public final class GradedMatches {
   private static final int MAX_DROPPED = 16;
 
   /** A shorter lead is read in about the time that weighing a sieve against it takes. */
-  private static final int MIN_LISTED = 2_000;
+  private static final int MIN_LISTED = 500;
 
   public final Matches matches;
 
