@@ -180,6 +180,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [What the executor's pieces came to](the-pieces-together.md)
 - [What is left to gain around the executor](replica-overheads.md)
 - [One graded list for each segment](one-graded-list.md)
+- [A filter that is narrower than the words, and wider than their best grades](wide-filters.md)
 - [What the compiler sees of off-heap memory](what-the-compiler-sees.md)
 - [Warm before ready](warm-up.md)
 - [Why a shop's traffic is shed at 70% of flat out](the-first-warming.md)
@@ -269,6 +270,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 
 - [The third comparison of 0.6.0 with 0.5.0](runs/third-comparison-with-0.5.0.md)
 - [An independent check of the upgrade to 0.6.0](runs/upgrade-check-0.6.0.md)
+- [0.6.0 at 400M listings](runs/four-hundred-million-0.6.0.md)
 - [400M listings on separate machines](runs/four-hundred-million.md)
 - [38M listings in four partitions, on one machine](runs/partitions-on-one-machine.md)
 - [What the fixes cost in speed, from 0.3.0 to 0.5.0](runs/cost-of-the-fixes.md)
