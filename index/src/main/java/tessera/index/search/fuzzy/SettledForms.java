@@ -30,6 +30,12 @@ final class SettledForms {
   /** Reading so many postings costs about as much as the visits of one search to their list. */
   private static final int MAX_SHORT = 192;
 
+  /** A word's longest list stays where it is, unless it fits in a cache line. */
+  private static final int MAX_COPIED = 16;
+
+  /** While no more postings stay, even a first search leaves those out of the rest. */
+  private static final int MAX_COMPARED = 2 * MAX_SHORT;
+
   /** Trying a long form costs about what so many searches gain by it. */
   private static final double CHANCE_OF_LONG = 0.2;
 
@@ -150,7 +156,10 @@ final class SettledForms {
       UnionPostings holders = each[form];
       boolean isSettled = false;
       if (forms.get(form).isSpeltOut && holders.size() <= MAX_SHORT) {
-        isSettled = holders.appendRest(triesLong ? staying : null, MAX_SHORT, rest);
+        boolean compares = triesLong || staying.size() <= MAX_COMPARED;
+        isSettled =
+            !(base == null && i == each.length - 1 && isWorthLeaving(holders))
+                && holders.appendRest(compares ? staying : null, MAX_SHORT, rest);
       } else if (forms.get(form).isSpeltOut && holders.mayShrinkBeside(staying, MAX_TRIED)) {
         hasTriedAll &= triesLong;
         if (allowance > 0) {
@@ -169,6 +178,11 @@ final class SettledForms {
     entry[rest.length() + 1] = (int) (left >>> Integer.SIZE);
     entry[rest.length() + 2] = triesLong || (hasTriedAll && rest.length() == 0) ? 1 : 0;
     return entry;
+  }
+
+  /** A rare word's stem has much the same list, and copies of both would fill the cache. */
+  private static boolean isWorthLeaving(UnionPostings longest) {
+    return longest.size() > MAX_COPIED && longest.asWord() != null;
   }
 
   private UnionPostings emptyUnion(int index, DocBatch batch) {
