@@ -1,11 +1,13 @@
 package tessera.index.search.explain;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
@@ -22,6 +24,7 @@ import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Query;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
+import tessera.index.segment.Segment;
 import tessera.index.text.Analysis;
 import tessera.index.text.Plurals;
 import tessera.index.text.TextPattern;
@@ -95,16 +98,24 @@ public final class HintReader {
     bySuggestion.forEach(
         (suggestion, places) -> {
           context.check();
+          IndexView own = viewOf(places.stream().map(hits::get).toList());
           Optional<MatchTiers> matches =
               query
                   .forAllOf(suggestion)
-                  .map(all -> MatchTiers.of(view, all, null, OF_PLENTY, batch, context));
+                  .map(all -> MatchTiers.of(own, all, null, OF_PLENTY, batch, context));
           for (int i : places) {
             if (matches.isEmpty() || !includes(matches.get(), hits.get(i))) {
               hints.set(i, new Hint(hints.get(i).spellings(), ""));
             }
           }
         });
+  }
+
+  /** Their segments alone. The census has no question left that the others could answer. */
+  private IndexView viewOf(List<Hit> hits) {
+    Set<Segment> own = hits.stream().map(Hit::segment).collect(toSet());
+    return view.with(
+        view.segments().stream().filter(live -> own.contains(live.segment())).toList());
   }
 
   /** Near matches cost more to plan, and few hits need them. */
