@@ -8,7 +8,8 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * Rules out most listings that lack a phrase from the JSON of their texts, a vector of bytes at a
- * time. It rules out only plain ASCII that the {@link PhraseOutline} would. Immutable.
+ * time. It rules out only ASCII and typographic marks, where the {@link PhraseOutline} would.
+ * Immutable.
  *
  * <p>The outline needs a spelling of each word after one of the word before, among the letters and
  * the digits 1 to 9. So a word becomes <i>steps</i>: the chars that all its spellings start with,
@@ -72,10 +73,21 @@ public final class PhraseSieve {
       ByteVector bytes = ByteVector.fromArray(SPECIES, json.bytes, at);
       ByteVector small = bytes.or((byte) 0x20);
       long inText = -1L >>> (Long.SIZE - Math.min(SPECIES.length(), end - at));
-      // An escape, a tag, an entity or another script is left to the analysis.
+      // A tag, an entity, another script or an escape is left to the analysis. That of an inch
+      // mark is common, and stands for a mark as its two bytes do.
       long special =
-          bytes.lt((byte) 0).or(bytes.eq((byte) '\\')).or(bytes.eq((byte) '<')).toLong()
+          bytes.eq((byte) '<').toLong()
+              | (bytes.eq((byte) '\\').toLong() & ~(bytes.eq((byte) '"').toLong() >>> 1))
               | (bytes.eq((byte) '&').toLong() & ~(bytes.eq((byte) ' ').toLong() >>> 1));
+      long wide = bytes.lt((byte) 0).toLong();
+      if ((wide & inText) != 0) {
+        // U+2010 to U+2026: dashes, curly quotes, bullets and dots, which fold to no letter.
+        long marks =
+            bytes.eq((byte) 0xE2).toLong()
+                & (bytes.eq((byte) 0x80).toLong() >>> 1)
+                & ((bytes.lt((byte) 0xA7).toLong() & ~bytes.lt((byte) 0x90).toLong()) >>> 2);
+        special |= wide & ~(marks | (marks << 1) | (marks << 2));
+      }
       if ((special & inText) != 0) {
         return true;
       }

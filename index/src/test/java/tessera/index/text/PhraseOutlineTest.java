@@ -38,7 +38,7 @@ class PhraseOutlineTest {
   private static final List<String> GAPS =
       List.of(
           "", "  ", "-", ", ", ". ", ".", "&", " & ", "'", "\" ", "+ ", "/", " (", ") ", "_", " -",
-          "- ", "<b>", "&amp;", " – ", "™ ", "\n", " $", "% ", "#");
+          "- ", "<b>", "&amp;", " – ", "™ ", "\n", " $", "% ", "#", "\"", "\\", "\\\"", "\"\n");
 
   private final Random random = new Random(Long.getLong("seed", 1));
 
@@ -108,7 +108,8 @@ class PhraseOutlineTest {
   void theSieveRulesOutOnlyPlainTexts() {
     PhraseSieve sieve =
         Objects.requireNonNull(new PhraseMatcher("fine oak").sieve(Presence.LIKELY));
-    assertThat(List.of("Oak, fine", "fine & dark oak", "fine", ""))
+    assertThat(
+            List.of("Oak, fine", "fine & dark oak", "fine", "", "fine 2\" oak", "‘fine’ – an oak…"))
         .noneMatch(text -> sieve.mayBeIn(jsonOf(text)));
     assertThat(List.of("FINE-Oaks", "ﬁne oak", "f&#105;ne oak", "fine <b>oak", "fine\noak"))
         .allMatch(text -> sieve.mayBeIn(jsonOf(text)));
@@ -135,6 +136,7 @@ class PhraseOutlineTest {
                 own + "\u0301",
                 own + "&shy;",
                 own + "-",
+                own + anyMark(),
                 String.valueOf(Character.toUpperCase(own)),
                 String.valueOf(own < 0x7F ? (char) (own + 0xFEE0) : own)));
     return word.substring(0, at) + other + word.substring(at + 1);
@@ -151,9 +153,17 @@ class PhraseOutlineTest {
 
   private String join(List<String> words, int oddOneIn) {
     StringBuilder text = new StringBuilder();
-    words.forEach(
-        word -> text.append(word).append(random.nextInt(oddOneIn) == 0 ? anyOf(GAPS) : " "));
+    words.forEach(word -> text.append(word).append(random.nextInt(oddOneIn) == 0 ? anyGap() : " "));
     return random.nextBoolean() ? text.toString() : text.toString().strip();
+  }
+
+  private String anyGap() {
+    return random.nextInt(5) == 0 ? anyMark() + " ".repeat(random.nextInt(2)) : anyOf(GAPS);
+  }
+
+  /** Those that the sieve passes over, and their neighbours. */
+  private String anyMark() {
+    return Character.toString(random.nextInt(0x200B, 0x202A));
   }
 
   private static List<String> groupOf(String word) {
