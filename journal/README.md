@@ -181,6 +181,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [What is left to gain around the executor](replica-overheads.md)
 - [One graded list for each segment](one-graded-list.md)
 - [A filter that is narrower than the words, and wider than their best grades](wide-filters.md)
+- [What words and hits cost on `bazaar`](bazaar-text-costs.md)
 - [What the compiler sees of off-heap memory](what-the-compiler-sees.md)
 - [Warm before ready](warm-up.md)
 - [Why a shop's traffic is shed at 70% of flat out](the-first-warming.md)

@@ -46,8 +46,8 @@ Both builds had 0.6.0's driver. The seeds were 842951 to 842953, and the data's 
 | Seconds that the host made the cores wait | 2.6, 1.0, 186 | 1.2, 1.3, 366 |
 
 **All three runs of 0.6.0 met the limit of 340 s that we had set, and left no output**, because our script printed only at the end. So neither their speed nor their answers are known.
-Each used about 4,000 CPU-seconds, against 2,200 to 2,500 for 0.5.0, so they were not idle. The driver's oracle judges whole pages only for its own build, which may be what took the time. That is a guess: a fault in the driver or a node is not ruled out.
+Each used about 4,000 CPU-seconds, against 2,200 to 2,500 for 0.5.0, so they were not idle. The driver's oracle judges whole pages only for its own build, which may be what took the time. That [proved to be so](../bugs/benchmark-seems-to-hang.md).
 The next try should allow 600 s, and print the driver's progress as it comes. Until then the latest figures are the 422 to 455 of `dca4f857`.
 
 The flagged answer of 0.5.0 was to `video recorder`, with the preset `shopper`, a price from 110 to 270 and an offset of 200. The reason was that a hit "lacks a word".
-That comes from the check of each answer's hits, and not from the oracle, as we had guessed of the earlier flags. The listing's text was cut from the output, so we cannot say whether 0.5.0 or the check is at fault.
+That comes from the check of each answer's hits, and not from the oracle, as we had guessed of the earlier flags. It was [a fault of 0.5.0](../bugs/benchmark-seems-to-hang.md#the-flagged-answer) that this release has mended.
