@@ -21,7 +21,7 @@ import java.util.function.BiFunction;
  * <p>Arguments: a store that {@code tessera-bench aged --keep} left, the lines of {@code workload
  * queries}, a scratch folder, how many searches warm up, how many are timed, and each build's class
  * path, which has {@link Player}. Properties: {@code profile} names a file for async-profiler's
- * stacks, {@code times} one for each search's times, and {@code least} and {@code most}
+ * stacks and {@code sampling} its options, {@code times} one for each search's times, and {@code least} and {@code most}
  * hide the segments of other sizes. With {@code tape}, each turn starts with a flush: see {@link Player}.
  */
 public final class InStep {
