@@ -82,7 +82,8 @@ public final class ListingCache {
     }
     into.growNoCopy((int) length);
     into.setLength((int) length);
-    MemorySegment.copy(own.log, JAVA_BYTE, at + HEADER_BYTES, into.bytes(), 0, (int) length);
+    MemorySegment.copy(
+        NativeMemory.of(own.log), JAVA_BYTE, at + HEADER_BYTES, into.bytes(), 0, (int) length);
     if (!isIntact(position)) {
       return false;
     }

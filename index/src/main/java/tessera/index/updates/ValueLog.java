@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import tessera.index.io.HugePages;
+import tessera.index.io.NativeMemory;
 
 /**
  * Every value that patches have given one field of a segment, in order, off the heap. From it a
@@ -70,7 +71,7 @@ public final class ValueLog {
   public int select(int from, int to, long low, long high, int[] docs, long[] values) {
     int count = 0;
     for (int index = from; index < to; ) {
-      MemorySegment page = pages[pageOf(index)];
+      MemorySegment page = NativeMemory.of(pages[pageOf(index)]);
       long start = offsetOf(index);
       int entries = (int) Math.min(to - index, (page.byteSize() - start) / ENTRY_BYTES);
       for (int i = 0; i < entries; i++) {

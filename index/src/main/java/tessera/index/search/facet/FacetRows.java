@@ -158,7 +158,7 @@ final class FacetRows {
   }
 
   private int wordAt(int doc, int cell) {
-    return memory.get(WORD, (long) doc * rowBytes + (long) cell * CELL_BYTES);
+    return NativeMemory.of(memory).get(WORD, (long) doc * rowBytes + (long) cell * CELL_BYTES);
   }
 
   /** Writes some more rows, unless another thread is at it or they are for a later table. */
@@ -203,6 +203,7 @@ final class FacetRows {
 
   /** Takes how many ids each doc from one on has, and those of each in turn. */
   private void write(int cell, int start, IntsRefBuilder counts, int[] ids, ValueSets sets) {
+    MemorySegment rows = NativeMemory.of(memory);
     long at = (long) start * rowBytes + (long) cell * CELL_BYTES;
     for (int i = 0, from = 0, to; i < counts.length(); i++, from = to, at += rowBytes) {
       to = from + counts.intAt(i);
@@ -211,8 +212,8 @@ final class FacetRows {
         int number = sets.numberOf(ids, from, to);
         value = number == ValueSets.NONE ? LEFT_OUT : SET | number;
       }
-      memory.set(HALF_WORD, at, (short) value);
-      memory.set(JAVA_BYTE, at + Short.BYTES, (byte) (value >>> Short.SIZE));
+      rows.set(HALF_WORD, at, (short) value);
+      rows.set(JAVA_BYTE, at + Short.BYTES, (byte) (value >>> Short.SIZE));
     }
   }
 }

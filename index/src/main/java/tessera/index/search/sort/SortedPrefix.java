@@ -269,11 +269,11 @@ final class SortedPrefix {
   }
 
   private long key(int index) {
-    return memory.get(JAVA_LONG, keyOffset(index));
+    return NativeMemory.of(memory).get(JAVA_LONG, keyOffset(index));
   }
 
   private int doc(int index) {
-    return memory.get(JAVA_INT, docOffset(index));
+    return NativeMemory.of(memory).get(JAVA_INT, docOffset(index));
   }
 
   private static long keyOffset(int index) {
