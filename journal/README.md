@@ -266,6 +266,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Testing the feed of changes](testing-the-feed.md)
 - [Trying to break guarded writes, own ranking, the new words and the clients](testing-the-shop-features.md)
 - [Trying to make the executor answer wrongly](testing-the-executor.md)
+- [Trying to break the last fixes of 0.6.0](testing-the-last-fixes-of-0.6.0.md)
 
 ## Reports of runs
 

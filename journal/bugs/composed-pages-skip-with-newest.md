@@ -15,7 +15,7 @@
 
 **Fix.** The cursor carries `ShownHits`, 8 bytes for each. A page gives the places that are left to the hits that are not among them. A pin whose place has gone by takes the next free one.
 In one snapshot that is the same order as before. Within `depth` no listing repeats, whether it has changed or not, and one that is new before the cursor is shown too.
-Past `depth` the cursor is an ordinary place. It keeps just the shown hits that it has not passed, which is none if nothing has changed.
+Past `depth` the cursor is an ordinary place. It keeps just the shown hits that it has not passed, and [the pinned ones](slot-changes-hands-behind-cursor.md).
 
 **Cost.** A cursor grows by 256 characters for a page of 24, to 2,140 at the usual depth and 10,700 at a depth of 1,000. With hundreds of slots as well it can pass the limit of a request line, and must then go by POST.
 The hash is SHA-256, since sellers choose ids and could otherwise hide a rival's.

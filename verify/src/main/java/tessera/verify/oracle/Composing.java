@@ -32,8 +32,15 @@ record Composing(JsonNode request, Schema schema) {
       return Stream.concat(shown.stream(), page.stream().map(Placed::id)).toList();
     }
     List<String> ids = from.stream().map(Placed::id).toList();
-    List<String> passed = ids.subList(0, ids.indexOf(page.getLast().id()));
-    return shown.stream().filter(id -> !passed.contains(id)).toList();
+    List<String> kept = new ArrayList<>(shown);
+    for (Placed passed : from.subList(0, ids.indexOf(page.getLast().id()) + 1)) {
+      if (passed.pin() == Placed.UNPINNED) {
+        kept.remove(passed.id());
+      } else if (!kept.contains(passed.id())) {
+        kept.add(passed.id());
+      }
+    }
+    return kept;
   }
 
   /**

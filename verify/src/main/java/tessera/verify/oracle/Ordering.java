@@ -39,9 +39,13 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
                     : Match.RANK_ORDER.compare(a.match(), b.match()));
   }
 
-  /** Those that are on some page, in any order. */
-  List<Placed> shown(List<Match> matches) {
-    return distinct(withSlots(withPins(scored(matches)), matches));
+  /**
+   * Those that are on some page, in any order.
+   *
+   * @param mayHold whether the listing of an id may fill a slot
+   */
+  List<Placed> shown(List<Match> matches, Predicate<String> mayHold) {
+    return distinct(withSlots(withPins(scored(matches)), matches, mayHold));
   }
 
   /** The first matches that have a hit's least {@code distinct} value. With none, it is alone. */
@@ -137,7 +141,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
   }
 
   /** Those that fill slots count as further pins. */
-  private List<Placed> withSlots(List<Placed> all, List<Match> matches) {
+  private List<Placed> withSlots(List<Placed> all, List<Match> matches, Predicate<String> mayHold) {
     List<Placed> pinned =
         new ArrayList<>(all.stream().filter(hit -> hit.pin() != Placed.UNPINNED).toList());
     Groups groups = new Groups(request, schema);
@@ -150,7 +154,7 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
             item ->
                 item.id().equals(match.item().id())
                     || !Collections.disjoint(groups.valuesOf(item), groups.valuesOf(match.item()));
-        if (slot < end && pinned.stream().map(hit -> hit.match().item()).noneMatch(rulesOut)) {
+        if (slot < end && mayHold.test(match.item().id()) && pinned.stream().map(hit -> hit.match().item()).noneMatch(rulesOut)) {
           pinned.add(new Placed(match, slot++, null));
         }
       }

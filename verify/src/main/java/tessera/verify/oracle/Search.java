@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
@@ -53,9 +54,22 @@ record Search(
   }
 
   Pages pages(List<Match> matches) {
+    Pages usual = pages(matches, _ -> true);
+    if (request.path("candidates").findValue("positions") == null) {
+      return usual;
+    }
+    // Once the pages have passed all slots, those do not change hands.
+    return after ->
+        (after != null && after.lastHit.index() == Placed.UNMOVED
+                ? pages(matches, after.shown::contains)
+                : usual)
+            .after(after);
+  }
+
+  private Pages pages(List<Match> matches, Predicate<String> mayHoldSlot) {
     ObjectNode counts = counts(matches);
     Ordering ordering = new Ordering(request, schema, matcher);
-    List<Placed> shown = ordering.shown(matches);
+    List<Placed> shown = ordering.shown(matches, mayHoldSlot);
     if (request.path("count_distinct").asBoolean(false)) {
       counts.set("distinct_total", total(shown.size(), Math.min(countUpTo(), MAX_DISTINCT_TOTAL)));
     }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
 import tessera.index.ranking.EntryKind;
@@ -124,7 +125,7 @@ class OwnRankingTest extends ShopFixture {
     do {
       snapshots.add(catalogue.snapshot());
       Reader.Page page = new Reader().search(snapshots.getLast(), search, after);
-      List<String> ids = Json.parse(page.json()).path("hits").findValuesAsString("id");
+      List<String> ids = idsOf(page);
       shown.addAll(ids);
       after = page.next();
       if (snapshots.size() % 3 == 0) {
@@ -140,6 +141,44 @@ class OwnRankingTest extends ShopFixture {
     Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(3);
     comparison.search(search, snapshots.size(), snapshots.iterator()::next);
     comparison.check();
+  }
+
+  /** The first page passes all the positions. Then one slot's holder goes, or both are outbid. */
+  @ParameterizedTest
+  @CsvSource({"false,''", "true,''", "false,brand", "true,brand"})
+  void aSlotThatChangesHandsBehindTheCursorRepeatsAndSkipsNothing(
+      boolean isOutbid, String distinct) {
+    put("last", "'title':'oak chair','brand':'own','price':30");
+    ObjectNode search =
+        json(
+            "'q':'chair','limit':200,'sort':'relevance','window':9,"
+                + "'candidates':[{'sort':'price:asc','positions':[1,3]}]");
+    if (!distinct.isEmpty()) {
+      search.put("distinct", distinct).put("count_distinct", true);
+    }
+    Snapshot before = catalogue.snapshot();
+    List<String> all = idsOf(new Reader().search(before, search, null));
+    Reader.Page page = new Reader().search(before, search.put("limit", 50), null);
+    List<String> shown = new ArrayList<>(idsOf(page));
+    if (isOutbid) {
+      putMany(2, "new", "'title':'oak chair','price':1");
+    } else {
+      catalogue.apply(Stream.of(RandomChanges.operation("delete", json("'id':'a'"))));
+    }
+    Snapshot newer = catalogue.snapshot();
+    while (page.next() != null) {
+      page = new Reader().search(newer, search, page.next());
+      shown.addAll(idsOf(page));
+    }
+
+    assertThat(shown).doesNotHaveDuplicates().containsAll(all);
+    Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(3);
+    comparison.search(search, 3, List.of(before, newer, newer).iterator()::next);
+    comparison.check();
+  }
+
+  private static List<String> idsOf(Reader.Page page) {
+    return Json.parse(page.json()).path("hits").findValuesAsString("id");
   }
 
   @ParameterizedTest
@@ -160,7 +199,7 @@ class OwnRankingTest extends ShopFixture {
       byte[] after = null;
       do {
         Reader.Page page = new Reader().search(snapshot, json(search + limit), after);
-        shown.addAll(Json.parse(page.json()).path("hits").findValuesAsString("id"));
+        shown.addAll(idsOf(page));
         after = page.next();
       } while (after != null);
       assertThat(shown).hasSize(30).isEqualTo(ids(search + 50));

@@ -62,7 +62,7 @@ final class PageComposer<H extends Ranked> {
     this.source = source;
     this.firstOfOrder = firstOfOrder;
     this.shown = shown;
-    depth = composition.depth() - shown.size();
+    depth = Math.max(0, composition.depth() - shown.size());
   }
 
   /** About how many hits of the order it takes to compose so many. */

@@ -71,7 +71,8 @@ public final class Pager<H extends Ranked> {
             : new RerankedSequence<>(
                 source, request.relevance.get(), request.distinct.isEmpty() ? null : budget);
     HitSequence<H> unpinned = reranked == null ? source : reranked;
-    ordered = request.hasPins ? new PinnedSequence<>(unpinned, request, source) : unpinned;
+    ShownHits holders = after == null || beyond == null ? null : after.shown();
+    ordered = request.hasPins ? new PinnedSequence<>(unpinned, request, source, holders) : unpinned;
     distinct =
         request.distinct.isEmpty()
             ? null
@@ -125,7 +126,8 @@ public final class Pager<H extends Ranked> {
 
   /**
    * Past the composed hits, a cursor's place rules out all that come before it. A shown hit that
-   * has not been met is gone, or has been pushed further down.
+   * has not been met is gone, or has been pushed further down. A pinned one is kept, since it may
+   * lose its slot and fall back to its own place.
    *
    * @param met the hits of the order that were read for these
    */
@@ -134,10 +136,20 @@ public final class Pager<H extends Ranked> {
       return shown.and(hits.stream().map(entry -> entry.hit().id()).toList());
     }
     BytesRef last = hits.getLast().hit().id();
-    return shown.size() == 0
-        ? shown
-        : shown.without(
-            met.stream().map(entry -> entry.hit().id()).takeWhile(id -> !id.equals(last)).toList());
+    List<BytesRef> passed = new ArrayList<>();
+    List<BytesRef> newlyPinned = new ArrayList<>();
+    for (SortedHit<H> entry : met) {
+      BytesRef id = entry.hit().id();
+      if (!request.hasPins || entry.keys().getFirst().equals(SortKey.LAST)) {
+        passed.add(id);
+      } else if (shown.indexOf(id) < 0) {
+        newlyPinned.add(id);
+      }
+      if (id.equals(last)) {
+        break;
+      }
+    }
+    return (shown.size() == 0 ? shown : shown.without(passed)).and(newlyPinned);
   }
 
   private List<SortedHit<H>> firstOfOrder(int wanted) {

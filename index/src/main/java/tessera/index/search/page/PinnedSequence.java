@@ -11,6 +11,7 @@ import tessera.index.search.collect.Ranked;
 import tessera.index.search.request.Candidates;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.ShownHits;
 import tessera.index.search.request.SortKey;
 
 /**
@@ -21,10 +22,17 @@ final class PinnedSequence<H extends Ranked> implements HitSequence<H> {
   private final HitSequence<H> inner;
   private final SearchRequest request;
   private final HitSource<H> source;
+  private final @Nullable ShownHits holders;
   private final Set<BytesRef> ids = new HashSet<>();
   private @Nullable List<SortedHit<H>> pinned;
 
-  PinnedSequence(HitSequence<H> inner, SearchRequest request, HitSource<H> source) {
+  /**
+   * @param holders if the pages have passed all slots, the only hits that may still fill one. Any
+   *     other would be moved behind the cursor.
+   */
+  PinnedSequence(
+      HitSequence<H> inner, SearchRequest request, HitSource<H> source, @Nullable ShownHits holders) {
+    this.holders = holders;
     this.inner = inner;
     this.request = request;
     this.source = source;
@@ -74,7 +82,8 @@ final class PinnedSequence<H extends Ranked> implements HitSequence<H> {
     for (int i = 0, number = from; i < offered.size() && number < to; i++) {
       H hit = offered.get(i).hit();
       List<BytesRef> values = valuesOf(offered, i);
-      if (!ids.contains(hit.id()) && Collections.disjoint(shown, values)) {
+      boolean mayHold = holders == null || holders.indexOf(hit.id()) >= 0;
+      if (mayHold && !ids.contains(hit.id()) && Collections.disjoint(shown, values)) {
         shown.addAll(values);
         add(number++, hit, found);
       }

@@ -269,7 +269,7 @@ public final class SearchRequest {
 
   private SearchAfter place(byte[] encoded, long fingerprint) {
     SearchAfter place = SearchAfter.decode(encoded, fingerprint, keyCount());
-    int mostShown = composition.isEmpty() ? 0 : composition.get().depth();
+    int mostShown = composition.map(it -> it.depth() + it.positions().size()).orElse(0);
     RequestBody.require(place.shown().size() <= mostShown, SearchAfter.NO_CURSOR);
     return place;
   }
