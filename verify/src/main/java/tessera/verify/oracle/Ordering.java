@@ -154,7 +154,9 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
             item ->
                 item.id().equals(match.item().id())
                     || !Collections.disjoint(groups.valuesOf(item), groups.valuesOf(match.item()));
-        if (slot < end && mayHold.test(match.item().id()) && pinned.stream().map(hit -> hit.match().item()).noneMatch(rulesOut)) {
+        if (slot < end
+            && mayHold.test(match.item().id())
+            && pinned.stream().map(hit -> hit.match().item()).noneMatch(rulesOut)) {
           pinned.add(new Placed(match, slot++, null));
         }
       }

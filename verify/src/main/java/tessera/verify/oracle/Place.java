@@ -10,7 +10,8 @@ public final class Place {
   final long began;
 
   /**
-   * The ids that composed pages have shown, in turn, less the unpinned ones that the pages have since passed.
+   * The ids that composed pages have shown, in turn, less the unpinned ones that the pages have
+   * since passed.
    */
   final List<String> shown;
 

@@ -31,7 +31,10 @@ final class PinnedSequence<H extends Ranked> implements HitSequence<H> {
    *     other would be moved behind the cursor.
    */
   PinnedSequence(
-      HitSequence<H> inner, SearchRequest request, HitSource<H> source, @Nullable ShownHits holders) {
+      HitSequence<H> inner,
+      SearchRequest request,
+      HitSource<H> source,
+      @Nullable ShownHits holders) {
     this.holders = holders;
     this.inner = inner;
     this.request = request;
