@@ -273,6 +273,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The third comparison of 0.6.0 with 0.5.0](runs/third-comparison-with-0.5.0.md)
 - [An independent check of the upgrade to 0.6.0](runs/upgrade-check-0.6.0.md)
 - [0.6.0 at 400M listings](runs/four-hundred-million-0.6.0.md)
+- [A follower at 4M listings, 70 ms away](runs/followers-at-size.md)
 - [400M listings on separate machines](runs/four-hundred-million.md)
 - [38M listings in four partitions, on one machine](runs/partitions-on-one-machine.md)
 - [What the fixes cost in speed, from 0.3.0 to 0.5.0](runs/cost-of-the-fixes.md)

@@ -282,4 +282,4 @@ All were weighed on paper.
 - **An image reuses nothing in memory.** It opens every segment anew on the loop, even one that the follower had.
 - **A forced recovery of a follower's partition** rests on the ordinary rules between groups, and has one scenario.
 
-**To measure.** A large merge stops its stream until the file has crossed and has reached the follower's standbys, and the source does not wait.
+**To measure.** A large merge stops its stream until the file has crossed and has reached the follower's standbys, and the source does not wait. It has [since been measured](runs/followers-at-size.md).

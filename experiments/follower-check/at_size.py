@@ -5,7 +5,7 @@
     at_size.py DIR follow a b PARTITIONS
     at_size.py DIR watch|switch|move|disaster a b
 
-Clusters are named a to e, and stay up between steps. LISTINGS, UPDATES and VARIANT set the load.
+Clusters are named a to e, and stay up between steps. LISTINGS, UPDATES, SEARCHES and VARIANT set the load.
 Lag is timed from outside: from when the source's primary showed a seq until a replica of the follower did.
 """
 
@@ -71,7 +71,7 @@ class Cluster:
 
 
 def drive(cluster, seconds, updates=UPDATES):
-    return subprocess.Popen([BENCH, "run", "--to", cluster.first, f"--listings={LISTINGS}", f"--updates={updates}", "--searches=100", "--steady",
+    return subprocess.Popen([BENCH, "run", "--to", cluster.first, f"--listings={LISTINGS}", f"--updates={updates}", "--searches=" + os.environ.get("SEARCHES", "100"), "--steady",
                              "--warm-up=2s", f"--duration={seconds}s", f"--ledger={root}/ledger", f"--out={root}/out-{int(time.time())}",
                              *os.environ.get("VARIANT", "").split()])
 

@@ -18,4 +18,4 @@ A follower called its first lacking file awaited even while the records before i
 
 **Fix.** A file is awaited only if its record is the next, or holds up a round, and all that was logged is committed (`SourceStream.waitsFor`). All six seeds pass.
 
-**What remains.** A partitioned follower that is behind takes many records in one round. A merge whose inputs are in the same round still crosses whole.
+That made catching up serial, so a delta [now takes its inputs from the queue too](../runs/followers-at-size.md#what-size-found).
