@@ -5,7 +5,7 @@
 `bazaar` is at about twice 0.5.0's rate, and the aim is 2.5. [The last profile](one-graded-list.md#where-the-time-goes) gave two fifths of a page to hits, highlights, look-ups, guesses and synonyms.
 A replica also seemed to pay much more for a page than the engine did.
 
-**The gain is about 1.04 on `bazaar`, and none on the shop. The aim is still missed.**
+**The gain is about 1.07 on `bazaar`, as the product of its steps, and none on the shop. The aim is still missed.**
 
 ## How it was measured
 
@@ -51,15 +51,16 @@ Three quarters of the bytes were rests of over 64 postings. A rare word's list w
 | Twice the room | 1.06 | 32 MB more |
 | Dropping a rest's repeats | 1.01 | |
 | **The longest list stays where it is, and short forms keep only what it lacks** | **1.03**, and 1.06 with the row above | |
+| **That, with twice the room,** over searches 50,000 to 90,000 | **1.03** more | 32 MB more |
 | That, on top of four times the room | 0.99 | |
 | That, comparing short forms with long lists too | 1.00 | |
 | That, with twice the room for queries | 1.01 | 128 MB more |
 | Settling nothing at first sight | 0.99 | |
 | Trying long forms one time in 20, or in 2, in place of 5 | 1.01; 1.01 | |
 
-We took the one that needs no memory. On the shop's tape the build was 0.98 times as fast, and its searches with no words, which the change cannot touch, 0.97.
+We took the two in bold. At 4M listings the room is 72 MB more, or about 1% of a replica's index memory, and that step was not timed on the shop.
+On the shop's tape the build before it was 0.98 times as fast, and its searches with no words, which the change cannot touch, 0.97.
 An earlier run there gave 0.94, and 0.81 with no words, which we put down to the compiler's luck in the facets' code.
-A run far longer than 45,000 searches may want the larger ring as well.
 
 ## Suggestions
 

@@ -105,7 +105,7 @@ public record HeapBudget(long heapBytes) {
     return Integer.highestOneBit(Math.clamp(heapBytes >> 17, 1, 1 << 17));
   }
 
-  /** The matches of recent queries. They lie off the heap, with a quarter as much for words. */
+  /** The matches of recent queries. They lie off the heap, with half as much for words. */
   public long matchCacheBytes() {
     return Math.min(4L << 30, 2 * cacheBytes());
   }

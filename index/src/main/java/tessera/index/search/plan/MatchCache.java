@@ -32,7 +32,7 @@ public final class MatchCache {
   private static final int MIN_SEGMENT_SIZE = 4_096;
 
   private static final int BYTES_PER_LISTING = 72;
-  private static final int QUERY_BYTES_PER_WORD_BYTE = 4;
+  private static final int QUERY_BYTES_PER_WORD_BYTE = 2;
   private static final long NO_SEGMENT = -1;
 
   /**
