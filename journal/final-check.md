@@ -1,6 +1,6 @@
 # The last check of the promises
 
-The product's code is that of `c8d797f7`. The testers were models, and the promises are numbered as in their list: B for the brief, R replication, W writes, Q reads, S schema, L limits, C clients, F files, O operator and X security.
+The product's code is that of `c8d797f7`. The testers were models, and the promises are numbered as in their list: B for the basic requirements, R replication, W writes, Q reads, S schema, L limits, C clients, F files, O operator and X security.
 
 ## What ran on that code
 

@@ -86,7 +86,7 @@ answer. `3657139` was changed to print how long each finished merge waited for i
 | | one standby offered 6,000/s | 90% | 1,747, 14,656 | 46, 55 |
 
 - **The failing searches are reproduced, and they need no loop.** Under 60,000 updates a second, a 2-core replica answered 800 to 1,200 searches a second and missed the rest. A 4-core one at 4M,
-  with long words, answered 2,290 flat out, and 10,500 once the writes had stopped. The brief asks 12,500 of 8 cores.
+  with long words, answered 2,290 flat out, and 10,500 once the writes had stopped. The target is 12,500 of 8 cores.
 - Searches alone, over loopback, added at most a fifth to the segments. Replay and copies have threads of their own, and get a share of the cores.
 - When other processes starved the replicas too, waits reached seconds, also in turns with no extra searches. Segments then stayed under about 55, because the
   primary refused writes instead: 29% of the batches in that run.

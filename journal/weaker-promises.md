@@ -22,7 +22,7 @@ A model listed them by comparing the manuals of 0.3.0 and 0.4.0. Each is restore
 
 Each was read again in the manual of 0.5.0.
 
-- The brief's rates and sizes that are missed have a section of the README. Its promise of a second, its unconditional failover, its two outcomes of a token and its prefix of acknowledged writes are each qualified in the list of promises, which now names the partitions too.
+- The required rates and sizes that are missed have a section of the README. The required second, the unconditional failover, the two outcomes of a token and the prefix of acknowledged writes are each qualified in the list of promises, which now names the partitions too.
 - The sentences on the default analysis, rates of keys, ports, seqs of limits, old disks, a lost record and the release of the figures are corrected.
 - Old snapshots are given up in two stages, of which only the second takes those in use.
 - An unanswered write lands after later ones only if it was held up on its way. An answer is the same for any number of partitions unless a limit refuses it. The manual now says both.

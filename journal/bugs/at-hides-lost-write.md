@@ -1,6 +1,6 @@
 # A read with `at` made a session forget a lost write
 
-**Found by** a model tester of this round's fixes. After a restore, a session read `at` a new snapshot, and its next read lacked its write with no `write_lost`.
+**Found by** a model tester of recent fixes. After a restore, a session read `at` a new snapshot, and its next read lacked its write with no `write_lost`.
 
 **Cause.** The [fix for going back in time](session-goes-back.md) let an answer replace the mark although its read had not carried the mark.
 

@@ -1,6 +1,6 @@
 # A backup through the shipped balancer failed
 
-**Found by** a model tester of this round's fixes. `backup take` through `deploy/nginx.conf` got `snapshot_expired`, though the manual said that it passes the whole API.
+**Found by** a model tester of recent fixes. `backup take` through `deploy/nginx.conf` got `snapshot_expired`, though the manual said that it passes the whole API.
 
 **Cause.** One node holds a backup, and the balancer passes the later requests to others.
 

@@ -1,6 +1,6 @@
 # After one invalid operation, every new thread's `flush` threw
 
-**Found by** a model tester of this round's fixes. With a thread for each request, 50 of 50 valid requests got `RefusedException`, and all were stored.
+**Found by** a model tester of recent fixes. With a thread for each request, 50 of 50 valid requests got `RefusedException`, and all were stored.
 
 **Cause.** The [first fix of `close`](writer-close-hides-loss.md) threw a refusal once to every thread. I had thought a late report harmless, but the exception means "not applied", and a caller that sends again adds twice.
 

@@ -1,6 +1,6 @@
 # Behind the shipped nginx, two refused requests failed every client
 
-**Found by** a model tester of this round's fixes. One client's `too_stale` made all searches get 502 for 10 s.
+**Found by** a model tester of recent fixes. One client's `too_stale` made all searches get 502 for 10 s.
 
 **Cause.** `http_503` in `proxy_next_upstream` makes each 503 count against its server, and one failure takes a server out.
 

@@ -1,6 +1,6 @@
 # Behind the shipped nginx, a write that was answered "not applied" had been applied
 
-**Found by** a model tester of this round's fixes. The primary died with a sale on its way, nginx repeated it elsewhere, and passed on that node's 503. The client sent it again, and the stock fell by two.
+**Found by** a model tester of recent fixes. The primary died with a sale on its way, nginx repeated it elsewhere, and passed on that node's 503. The client sent it again, and the stock fell by two.
 
 **Cause.** The first `deploy/nginx.conf` gave each write a key and repeated it. That applies it once, but a refusal speaks only of its own try, and the client never learns nginx's key.
 

@@ -1,6 +1,6 @@
 # Ordinary tables were refused as joined, or as having no id
 
-**Found by** a model tester of this round's fixes. Flags that hold their own column's name, columns named `1` to `5`, and `Exported,2027-01-06` above a narrow header each refused a whole file.
+**Found by** a model tester of recent fixes. Flags that hold their own column's name, columns named `1` to `5`, and `Exported,2027-01-06` above a narrow header each refused a whole file.
 
 **Cause.** The [rules for headers](import-misreads.md) counted any column's name in any cell, and took any line as wide as the header for a rival.
 

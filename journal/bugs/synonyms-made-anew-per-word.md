@@ -1,6 +1,6 @@
 # One search made its synonyms anew for each word
 
-**Found by** a model tester of this round's fixes to reads. It came with [the smaller table of synonyms](synonyms-fill-heap.md), and no release had it.
+**Found by** a model tester of recent fixes to reads. It came with [the smaller table of synonyms](synonyms-fill-heap.md), and no release had it.
 
 **How it showed.** Under five rules of 100 long phrases, a search for `x` 5,000 times ended a node with 1 GiB. 32 exports of such a query were cut for want of memory. Beside that, the first search under
 950 kB of rules held an event loop for 1.4 s, and 32 exports with long queries held one for 3 s.

@@ -7,7 +7,7 @@
 ## The first verdict, which was wrong
 
 **Why no fix seemed to exist.** The primary sees the same whether the silent node serves that snapshot until `--max-lag` ends, or has died at once. One promise keeps the snapshot for a lease after any use, which is the lease and the lag limit.
-Another, of the brief, is that a cut-off node's pins expire, and the manual says after the lease. The node could instead refuse reads from its first missed heartbeat, but no node may refuse a plain read during a takeover, and a first page is one.
+Another, of the project's requirements, is that a cut-off node's pins expire, and the manual says after the lease. The node could instead refuse reads from its first missed heartbeat, but no node may refuse a plain read during a takeover, and a first page is one.
 
 The client gets an explicit 410 and no wrong data, at most `--max-lag` early. A longer `--pin-lease` makes up for it.
 
@@ -16,7 +16,7 @@ They hold the other promise, so it was undone. Refusing only older snapshots on 
 
 ## The fix
 
-That argument shows only that two sentences of the manual cannot both hold. The brief asks that a silent node's pins expire, and does not say when. Keeping a snapshot longer costs some disk, within the limits on age and bytes. Ending it early fails a client.
+That argument shows only that two sentences of the manual cannot both hold. The requirements ask that a silent node's pins expire, and do not say when. Keeping a snapshot longer costs some disk, within the limits on age and bytes. Ending it early fails a client.
 So `PinLeases` keeps what was open at a silence for `--max-lag`, in which the node may still begin reads, and then for a lease. The same mistake stood in two more places:
 
 - A new primary knows of no earlier silence, and the old one may itself be serving behind a cut. It now begins as if after one.

@@ -10,7 +10,7 @@ The whole run takes 46 to 66 machines for over an hour. Two short rehearsals com
 1. **Width:** 20 partitions and 2 rows, with few listings. How fast does one primary load them? What does the slowest of 20 builders cost an acknowledgement?
    What does asking 20 machines cost a search, before the engine does any work?
 2. **Depth:** 2 partitions of 20M listings. Does a partition fit its disk during the load? How many searches a second does it hold on these processors?
-3. **The run:** does 400M meet the targets of the brief, and keep the promises under faults?
+3. **The run:** does 400M meet the project's targets, and keep the promises under faults?
 
 ## The rehearsals (d8df4f4e; 56 machines at most, 15 minutes, 92 core-hours)
 

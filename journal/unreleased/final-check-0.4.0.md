@@ -23,7 +23,7 @@ The committed batches were then replayed in a model, and each answer was compare
 
 ## The promises
 
-| promise of the brief or the manual | checks | broken |
+| promise of the requirements or the manual | checks | broken |
 | --- | --- | --- |
 | Saved: seqs have no gap or reuse, and follow real time | 14,762 | 0 |
 | One prefix: searches with totals and facets; gets; exports, 25 of them over 20 s | 44,949; 9,289; 317 | 0 |
