@@ -7,12 +7,14 @@ import static java.util.stream.Collectors.toSet;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -49,11 +51,14 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.kafka.Checkpoint.End;
 import tessera.kafka.Checkpoint.Layout;
 
 /** Kafka itself. It uses the settings of the task's consumer, and needs none of its own. */
 final class ConnectedBrokers implements Brokers, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectedBrokers.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final Consumer<?, ?> consumer;
@@ -154,10 +159,23 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
             .findAny()
             .orElseThrow(() -> new LeaderNotAvailableException(partition + " has no leader"))
             .leader();
-    if (batches == null) {
-      batches = new BatchReader(settings, TIMEOUT);
+    try {
+      if (batches == null) {
+        batches = new BatchReader(settings, TIMEOUT);
+      }
+      return batches.firstRemoved(leader, new TopicIdPartition(topic.topicId(), partition), from, to);
+    } catch (LinkageError otherKafka) {
+      LOG.warn(
+          "The sink cannot tell transactions from compaction on this worker: use Apache Kafka 4.4's. {}",
+          otherKafka.toString());
+      return firstUnreadable(partition, from, to);
     }
-    return batches.firstRemoved(leader, new TopicIdPartition(topic.topicId(), partition), from, to);
+  }
+
+  private long firstUnreadable(TopicPartition partition, long from, long to) {
+    Set<Long> offsets = new HashSet<>();
+    read(partition, from, to, each -> offsets.add(each.offset()));
+    return LongStream.range(from, to).filter(each -> !offsets.contains(each)).findFirst().orElse(to);
   }
 
   @Override
