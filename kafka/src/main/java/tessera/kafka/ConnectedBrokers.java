@@ -163,7 +163,8 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
       if (batches == null) {
         batches = new BatchReader(settings, TIMEOUT);
       }
-      return batches.firstRemoved(leader, new TopicIdPartition(topic.topicId(), partition), from, to);
+      return batches.firstRemoved(
+          leader, new TopicIdPartition(topic.topicId(), partition), from, to);
     } catch (LinkageError otherKafka) {
       LOG.warn(
           "The sink cannot tell transactions from compaction on this worker: use Apache Kafka 4.4's. {}",
@@ -175,7 +176,10 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
   private long firstUnreadable(TopicPartition partition, long from, long to) {
     Set<Long> offsets = new HashSet<>();
     read(partition, from, to, each -> offsets.add(each.offset()));
-    return LongStream.range(from, to).filter(each -> !offsets.contains(each)).findFirst().orElse(to);
+    return LongStream.range(from, to)
+        .filter(each -> !offsets.contains(each))
+        .findFirst()
+        .orElse(to);
   }
 
   @Override
