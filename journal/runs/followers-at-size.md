@@ -18,6 +18,7 @@ No checked answer was wrong, and every acknowledged write that was read back was
 | The same | 56,200 | 162, 6,273 | 2.3 and 0.7 s | Final |
 | The region is lost | 60,000 asked for | 82, 528, over 20 s with no large merge | Forced in 7.7 s | Before the last change |
 | 1 to 4 partitions, 5 searches a second | 10,100 | 323, 885 | 3.3 s, none refused | Final |
+| 4 to 2, 5 searches a second | 10,100 | 147, 440 | 2.7 s, none refused | Final |
 | 1 to 4, 100 searches a second | 20,000 asked for | 570, 2,154 | **27 s** | Final |
 | 4 to 2, 100 searches a second | 10,000 asked for | 715, 1,371 | **17 s** | Final |
 
