@@ -116,7 +116,7 @@ record Composing(JsonNode request, Schema schema) {
   }
 
   /** By {@link Placed#pin}. It is 0 for a pin that names none. */
-  private List<Integer> positions() {
+  List<Integer> positions() {
     List<Integer> positions = new ArrayList<>();
     for (String id : pinnedIds(request)) {
       request

@@ -146,10 +146,16 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
         new ArrayList<>(all.stream().filter(hit -> hit.pin() != Placed.UNPINNED).toList());
     Groups groups = new Groups(request, schema);
     int end = Composing.pinnedIds(request).size();
+    // A holder that so many have outbid goes back to its own place.
+    int mostOffered =
+        request.hasNonNull("distinct")
+            ? Integer.MAX_VALUE
+            : new Composing(request, schema).positions().size();
     for (JsonNode list : request.path("candidates")) {
       int slot = end;
       end += list.path("positions").size();
-      for (Match match : slot < end ? firstOf(list, matches) : List.<Match>of()) {
+      List<Match> offered = slot < end ? firstOf(list, matches) : List.of();
+      for (Match match : offered.subList(0, Math.min(offered.size(), mostOffered))) {
         Predicate<Item> rulesOut =
             item ->
                 item.id().equals(match.item().id())

@@ -177,6 +177,29 @@ class OwnRankingTest extends ShopFixture {
     comparison.check();
   }
 
+  /** Each partition offers its own first candidates, so together they offer more than one index. */
+  @Test
+  void anOutbidHolderFaresAlikeInEveryLayout() {
+    put("big20", "'title':'oak chair','popularity':9,'price':2");
+    ObjectNode search =
+        json(
+            "'q':'chair','limit':20,'sort':'relevance','window':9,"
+                + "'candidates':[{'sort':'price:asc','positions':[1]}]");
+    Snapshot held = catalogue.snapshot();
+    put("new", "'title':'oak chair','price':1");
+    Snapshot outbid = catalogue.snapshot();
+    put("big20", "'description':'chair','price':2");
+    Snapshot fallen = catalogue.snapshot();
+
+    for (int partitions = 2; partitions <= 3; partitions++) {
+      Comparison comparison = new Comparison(catalogue.oracle).alsoInPartitions(partitions);
+      Stream<Snapshot> each =
+          Stream.concat(Stream.of(held, outbid, outbid), Stream.generate(() -> fallen));
+      comparison.search(search, 20, each.iterator()::next);
+      comparison.check();
+    }
+  }
+
   private static List<String> idsOf(Reader.Page page) {
     return Json.parse(page.json()).path("hits").findValuesAsString("id");
   }

@@ -59,7 +59,7 @@ record RemoteCandidate(int list, SearchAfter place, RemoteHit hit) {
       Stream<RemoteCandidate> all, int list, SearchRequest request) {
     return all.filter(each -> each.list == list)
         .sorted(Comparator.comparing(RemoteCandidate::place))
-        .limit(listsOf(request).get(list).limit())
+        .limit(listsOf(request).get(list).offeredIn(request))
         .map(each -> new SortedHit<>(each.hit.place().keys(), each.hit))
         .toList();
   }

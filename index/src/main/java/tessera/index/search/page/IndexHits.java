@@ -261,22 +261,15 @@ public final class IndexHits implements HitSource<Hit> {
     return withOwnKeys(list, firstOf(list));
   }
 
-  /** In the list's order, and with its keys. It may leave out those that no slot can come to. */
+  /** In the list's order, and with its keys. */
   public List<SortedHit<Hit>> firstOf(Candidates list) {
     Sort own = sort(list.sort(), false);
-    int count = usableOf(list);
+    int count = list.offeredIn(request);
     if (list.filter().equals(new Condition.All(List.of()))) {
       return own.first(count, matches, null);
     }
     return amongLeading(list, count)
         .orElseGet(() -> own.first(count, matches.and(list.filter()), null));
-  }
-
-  /** Without {@code distinct}, a slot passes over only the listings that are pinned already. */
-  private int usableOf(Candidates list) {
-    return list.positions().isEmpty() || request.distinct.isPresent()
-        ? list.limit()
-        : Math.min(list.limit(), request.composition.orElseThrow().positions().size());
   }
 
   private Optional<List<SortedHit<Hit>>> amongLeading(Candidates list, int count) {

@@ -94,6 +94,16 @@ public record Candidates(List<Order> sort, Condition filter, int limit, List<Int
         positions);
   }
 
+  /**
+   * How many of its first matches count, in any layout. Without {@code distinct}, a free slot passes
+   * over only the listings that are pinned already.
+   */
+  public int offeredIn(SearchRequest request) {
+    return positions.isEmpty() || request.distinct.isPresent()
+        ? limit
+        : Math.min(limit, request.composition.orElseThrow().positions().size());
+  }
+
   void addTo(Fingerprint fingerprint) {
     sort.forEach(key -> fingerprint.add(key.code()));
     filter.addTo(fingerprint);
