@@ -95,8 +95,8 @@ public record Candidates(List<Order> sort, Condition filter, int limit, List<Int
   }
 
   /**
-   * How many of its first matches count, in any layout. Without {@code distinct}, a free slot passes
-   * over only the listings that are pinned already.
+   * How many of its first matches count, in any layout. Without {@code distinct}, a free slot
+   * passes over only the listings that are pinned already.
    */
   public int offeredIn(SearchRequest request) {
     return positions.isEmpty() || request.distinct.isPresent()
