@@ -73,7 +73,7 @@ public final class Ranking {
 
   /** Takes the members that a client has sent, or a preset's. */
   public static void requireNoRuleFilters(JsonNode members) {
-    if (members.path(RULES).isArray()) {
+    if (members.hasNonNull(RULES) && !members.get(RULES).isBoolean()) {
       throw INVALID_REQUEST.because(RULES + ": must be true or false");
     }
   }

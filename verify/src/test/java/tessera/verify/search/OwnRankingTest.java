@@ -257,8 +257,11 @@ class OwnRankingTest extends ShopFixture {
             "'rules':{'most':{'q':'chair','filter':%s},'deep':{'q':'chair','filter':%s}}"
                 .formatted(most, deepest)));
     assertThat(ids(CHAIRS + "'filter':" + most)).containsExactly("b");
-    assertThatThrownBy(() -> Reader.parse(json("'rules':[{}]"), catalogue.snapshot().index()))
-        .hasMessage("rules: must be true or false");
+    for (String sent : List.of("[{}]", "{}", "'false'", "0")) {
+      assertThatThrownBy(
+              () -> Reader.parse(json(CHAIRS + "'rules':" + sent), catalogue.snapshot().index()))
+          .hasMessage("rules: must be true or false");
+    }
   }
 
   @Test
