@@ -30,7 +30,7 @@ Nodes exchange addresses, also with a follower's. A follower is cut off, loses d
 
 The ids are the checker's. The counts are of comparisons in the first six rows above.
 
-| id | the brief or the manual promises | verdict |
+| id | the requirements or the manual promise | verdict |
 | --- | --- | --- |
 | B1, R1, R42 | An acknowledged write survives failover, power cuts and an old or empty disk. Only a forced recovery gives one up, and then its token gets `write_lost`. | Held: 38,000 batches, and 77 last exports, one from each node |
 | B2, R2, P1, P2, Q4 to Q18, Q42 | A read is exactly one committed prefix, with any number of partitions: hits, order, totals, facets, scopes and later pages. | Held: 134,291 searches and 51,430 gets |
