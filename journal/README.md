@@ -194,7 +194,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Importing files that people saved](import.md)
 - [Deciding from the whole file](import-whole-file.md)
 - [The Kafka sink](kafka-sink.md)
-- [A feed of changes: not built](feed-of-changes.md)
+- [A feed of changes: not built](feed-of-changes-not-built.md)
 - [Standing behind a proxy](proxies.md)
 - [Ordering a key's records across Kafka partitions](kafka-moved-keys.md)
 - [The index orders the Kafka sink's records](kafka-origins.md)
