@@ -1,12 +1,14 @@
 """One record is damaged on both nodes of a follower, and `recover --give-up` is run there. It must not become a second owner.
 
-  --control  nothing is damaged
+  --control    nothing is damaged
+  lost-record  its coordinators were lost before, and were made again
+  no-follow    that was done without `--follow`
 """
 import pathlib
 import re
 import time
 
-from rig import CONTROL, PORT, CannotTell, Cluster, main, puts, say, tessera
+from rig import ARGUMENTS, CONTROL, PORT, CannotTell, Cluster, main, must, puts, say, tessera, until
 
 WORD = b"zebrawood"
 
@@ -18,6 +20,15 @@ def test(source):
     source.write("p0", [{"put": {"id": WORD.decode(), "title": "kettle"}}])
     source.write("p0", puts("b", 8))
     time.sleep(2)
+    if "lost-record" in ARGUMENTS:
+        follower.kill("z1", *names)
+        follower.wipe("z1")
+        follower.coordinator("z1", new=True)
+        follow = [] if "no-follow" in ARGUMENTS else ["--follow", source.to("p0")]
+        must("init", "--coordinators", follower.ensemble, "--timeout", "90s", "--cluster-id", follower.id, *follow)
+        for name in names:
+            follower.node(name)
+        until(lambda: follower.leader("primary"), 60, "a takeover")
     follower.kill(*names)
     for log in [log for name in names for log in pathlib.Path(follower.path(name)).glob("log-*") if not CONTROL]:
         log.write_bytes(log.read_bytes().replace(WORD, WORD.upper()))
