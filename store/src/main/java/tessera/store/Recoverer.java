@@ -25,6 +25,7 @@ import tessera.store.part.PartId;
 import tessera.store.recovery.DamagedStore;
 import tessera.store.recovery.DoubtedCopies;
 import tessera.store.recovery.Repartition;
+import tessera.store.recovery.SharedHistoryException;
 import tessera.store.recovery.StoreRecovery;
 import tessera.store.repair.Repairer;
 
@@ -57,6 +58,8 @@ public final class Recoverer {
   private record Fallback(ValidLogEnd end, LogReach reach, @Nullable Epoch since) {}
 
   private @Nullable Fallback fallback;
+
+  private boolean isHistoryShared;
 
   private ValidLogEnd validEnd = new ValidLogEnd(LogId.START, LogId.START);
 
@@ -265,20 +268,28 @@ public final class Recoverer {
    * epoch, with a new disk id, and {@linkplain #keepFallback keeps a fallback}. If it meets other
    * damage it gives up nothing, and is damaged.
    *
+   * @param isNewCluster if not, it refuses a log whose {@linkplain #isHistoryShared history is
+   *     shared}
    * @return whether it did
    */
-  public boolean salvage(Set<String> mayGiveUp) {
+  public boolean salvage(Set<String> mayGiveUp, boolean isNewCluster) {
     current.requireNoWriter();
     boolean isFirst = fallback == null;
     keepFallback();
-    boolean switched = switchToSalvage(mayGiveUp);
+    boolean switched = switchToSalvage(mayGiveUp, isNewCluster);
     if (isFirst && !switched) {
       dropFallback();
     }
     return switched;
   }
 
-  private boolean switchToSalvage(Set<String> mayGiveUp) {
+  /** Whether the last salvage found that another cluster has this log's history too. */
+  public boolean isHistoryShared() {
+    return isHistoryShared;
+  }
+
+  private boolean switchToSalvage(Set<String> mayGiveUp, boolean isNewCluster) {
+    isHistoryShared = false;
     boolean givesUpAll =
         repairs.wanted().contains(Repairer.CHECKPOINT)
             && mayGiveUp.contains(Repairer.CHECKPOINT.name());
@@ -289,7 +300,7 @@ public final class Recoverer {
       if (givesUpAll) {
         recovery.switchToEmpty();
       } else {
-        recovery.switchToSalvage(mayGiveUp, identity.promised());
+        recovery.switchToSalvage(mayGiveUp, identity.promised(), isNewCluster);
       }
       switched = true;
     } catch (CorruptDataException damage) {
@@ -302,6 +313,9 @@ public final class Recoverer {
         return false;
       }
       LOG.error("Cannot go on without {}: {}", mayGiveUp, damage.getMessage());
+    } catch (SharedHistoryException shared) {
+      isHistoryShared = true;
+      LOG.error("Cannot go on without {}: {}", mayGiveUp, shared.getMessage());
     } catch (DiskFullException full) {
       LOG.error("No room to go on without {}", mayGiveUp);
     }

@@ -410,7 +410,7 @@ class RecoveryTest {
     assertThat(rig.store.recovery().validEnd().last()).isEqualTo(kept);
 
     rig.store.identity().promise(new Epoch(10_000));
-    assertThat(rig.store.recovery().salvage(Set.of("log"))).isTrue();
+    assertThat(rig.store.recovery().salvage(Set.of("log"), /* isNewCluster= */ false)).isTrue();
     assertThat(rig.stock()).containsOnlyKeys("a");
 
     rig.store.close();
@@ -439,7 +439,8 @@ class RecoveryTest {
         .containsExactly("identity");
     assertThat(rig.store.identity().diskId()).as("that of a witness").isNotEqualTo(diskId);
     rig.store.identity().promise(new Epoch(10_000));
-    assertThat(rig.store.recovery().salvage(Set.of("identity"))).isTrue();
+    assertThat(rig.store.recovery().salvage(Set.of("identity"), /* isNewCluster= */ false))
+        .isTrue();
     assertThat(rig.stock()).isEqualTo(stock);
 
     rig.restart();
@@ -495,7 +496,8 @@ class RecoveryTest {
     assertThat(rig.store.identity().diskId()).isEqualTo(diskId);
 
     rig.store.identity().promise(new Epoch(10_000));
-    assertThat(rig.store.recovery().salvage(Set.of("records-4-4-1"))).isTrue();
+    assertThat(rig.store.recovery().salvage(Set.of("records-4-4-1"), /* isNewCluster= */ false))
+        .isTrue();
     assertThat(rig.store.identity().diskId()).isNotEqualTo(diskId);
     assertThat(rig.stock()).containsOnlyKeys("a");
 
@@ -570,7 +572,7 @@ class RecoveryTest {
     Files.delete(rig.path.resolve(run));
     rig.open();
     rig.store.identity().promise(new Epoch(10_000));
-    assertThat(rig.store.recovery().salvage(Set.of(run))).isTrue();
+    assertThat(rig.store.recovery().salvage(Set.of(run), /* isNewCluster= */ false)).isTrue();
     rig.store.recovery().dropFallback();
     rig.restart();
     rig.lead();

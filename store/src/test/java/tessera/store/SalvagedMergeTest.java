@@ -35,7 +35,7 @@ class SalvagedMergeTest {
       assertThat(rig.store.recovery().isDamaged()).isTrue();
       rig.store.identity().promise(new Epoch(10_000));
 
-      assertThat(rig.store.recovery().salvage(Set.of(input))).isTrue();
+      assertThat(rig.store.recovery().salvage(Set.of(input), /* isNewCluster= */ false)).isTrue();
 
       rig.store.recovery().dropFallback();
       rig.restart();

@@ -331,13 +331,18 @@ public final class AdminRequests {
 
   public void forceRecovery(
       Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
-    new ForcedRecovery(context, survey, roleState, mayGiveUp, caller, result).start();
+    new ForcedRecovery(
+            context, survey, roleState, mayGiveUp, /* isNewCluster= */ false, caller, result)
+        .start();
   }
 
   public void foundCluster(
       Set<String> nodes, Set<String> mayGiveUp, Caller caller, CompletableFuture<String> result) {
-
-    Runnable salvage = () -> forceRecovery(mayGiveUp, caller, result);
+    Runnable salvage =
+        () ->
+            new ForcedRecovery(
+                    context, survey, roleState, mayGiveUp, /* isNewCluster= */ true, caller, result)
+                .start();
     new NewClusterRecovery(context, survey, nodes, mayGiveUp, caller, result, salvage).start();
   }
 

@@ -75,6 +75,9 @@ public final class ForcedRecovery {
   private final Set<String> mayGiveUp;
   private final Caller caller;
 
+  /** Whether it finishes a {@link NewClusterRecovery}. */
+  private final boolean isNewCluster;
+
   /** The names of the nodes that have answered. */
   private final Set<String> heard = new HashSet<>();
 
@@ -92,8 +95,10 @@ public final class ForcedRecovery {
       ClusterSurvey survey,
       Supplier<RoleState> roleState,
       Set<String> mayGiveUp,
+      boolean isNewCluster,
       Caller caller,
       CompletableFuture<String> result) {
+    this.isNewCluster = isNewCluster;
     this.caller = caller;
     this.mayGiveUp = mayGiveUp;
     this.context = context;
@@ -357,7 +362,9 @@ public final class ForcedRecovery {
           "no node that runs has a sound copy of %s. Bring back a node that has one; or %s"
               .formatted(lost.stream().map(Blob::name).toList(), EMPTY_THE_GROUP));
     }
-    if (!self.group().isPartitioned() && self.source().recorded().isPresent()) {
+    // A record that was lost and made again may not name the source.
+    boolean wasRefused = tries > 0 && self.store().recovery().isHistoryShared();
+    if (wasRefused || (!self.group().isPartitioned() && self.source().recorded().isPresent())) {
       // What is left would own a history of its own, whichever cluster has the writes.
       return Optional.of(
           "no node that runs has a sound copy of %s. Bring back a node that has one. This cluster has or has had a source, so it cannot give that up under its id. If another cluster takes the writes, make a new follower of that%s and %s"
@@ -455,7 +462,7 @@ public final class ForcedRecovery {
                 return;
               }
               LOG.warn("An operator gives up {}", mayGiveUp);
-              boolean switched = context.fallback().salvage(mayGiveUp, heard, result);
+              boolean switched = context.fallback().salvage(mayGiveUp, isNewCluster, heard, result);
               salvaged |= switched;
               if (++tries <= MOST_TRIES && (switched || self.store().recovery().isDamaged())) {
                 // Other damage may have come to light, which a peer may be able to repair.

@@ -77,9 +77,10 @@ public final class LogFallback {
   }
 
   /** Salvages the log, for as long as the request is under way. Gives whether it did. */
-  public boolean salvage(Set<String> mayGiveUp, Set<String> asked, Future<?> request) {
+  public boolean salvage(
+      Set<String> mayGiveUp, boolean isNewCluster, Set<String> asked, Future<?> request) {
     cause = new Salvage(request, Set.copyOf(asked));
-    boolean switched = self.store().recovery().salvage(mayGiveUp);
+    boolean switched = self.store().recovery().salvage(mayGiveUp, isNewCluster);
     if (switched) {
       transitions.repaired();
     }

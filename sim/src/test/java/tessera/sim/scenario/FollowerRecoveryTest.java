@@ -159,6 +159,44 @@ class FollowerRecoveryTest extends FollowerScenario {
     saveBatch();
   }
 
+  /** Nothing of its log is then left to say that it follows. */
+  @Test
+  void norDoesOneThatHasLostItsCheckpoints() {
+    startBoth();
+    var _ = largeFileOf(follower);
+    follower.leaveFaultModel();
+    follower.machines().forEach(Machine::kill);
+    for (Machine each : follower.machines()) {
+      each.disk().list().stream()
+          .filter(name -> name.startsWith("checkpoint-"))
+          .toList()
+          .forEach(each.disk()::delete);
+    }
+    follower.machines().forEach(Machine::start);
+    follower.runFor(A_WHILE);
+
+    assertNoSalvage(follower, Set.of("checkpoint", "catalogue"));
+
+    assertThat(follower.machines()).noneMatch(Machine::isServing);
+  }
+
+  @Test
+  void norDoesOneWhoseCoordinatorsHaveForgottenItsSource() {
+    startBoth();
+    String file = largeFileOf(follower);
+    follower.leaveFaultModel();
+    follower.machines().forEach(Machine::kill);
+    follower.coordinator().loseAll();
+    follower.machines().forEach(Machine::start);
+    follower.runFor(ofSeconds(40));
+    Set<String> lost = lose(follower, file);
+
+    assertNoSalvage(follower, lost);
+
+    assertThat(follower.machines()).noneMatch(Machine::isServing);
+    saveBatch();
+  }
+
   @Test
   void aPromotedOneGivesUpAPieceOnlyAsANewCluster() {
     startBoth();
@@ -177,12 +215,19 @@ class FollowerRecoveryTest extends FollowerScenario {
   }
 
   private Set<String> loseAFileOf(Cluster side) {
+    return lose(side, largeFileOf(side));
+  }
+
+  private String largeFileOf(Cluster side) {
     while (side.primary().store().images().largeBlobs().isEmpty()) {
       writeFor(ofSeconds(1));
     }
     cluster.runFor(A_WHILE);
     assertLevel();
-    String lost = side.primary().store().images().largeBlobs().getFirst().name();
+    return side.primary().store().images().largeBlobs().getFirst().name();
+  }
+
+  private static Set<String> lose(Cluster side, String lost) {
     side.leaveFaultModel();
     side.machines().forEach(Machine::kill);
     side.machines().forEach(each -> each.disk().delete(lost));

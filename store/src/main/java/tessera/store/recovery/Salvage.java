@@ -7,6 +7,7 @@ import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.keys.KeyLosses;
@@ -41,9 +42,18 @@ public final class Salvage implements ReplayParts {
     this.lostParts = lostParts;
   }
 
-  /** Takes an epoch that {@link SeqJump} chose. */
-  public Manifest from(Manifest checkpoint, Epoch epoch, GroupId group) {
+  /**
+   * Takes an epoch that {@link SeqJump} chose. Unless it is for a new cluster, it throws {@link
+   * SharedHistoryException} for a log that follows, has followed or has been fenced. A partition
+   * serves only in a new cluster anyway.
+   */
+  public Manifest from(Manifest checkpoint, Epoch epoch, GroupId group, boolean isNewCluster) {
     Manifest left = Replay.applyRest(checkpoint, log, this);
+    Lineage lineage = left.log().following().lineage();
+    boolean isShared = !lineage.takesWrites() || lineage.historyId() != 0;
+    if (isShared && !isNewCluster && !group.isPartitioned()) {
+      throw new SharedHistoryException();
+    }
     var start = new LogId(epoch, LogPosition.START.next());
     // A partition has no seqs of its own, so it is before them all until a new cluster aligns it.
     var term =

@@ -164,7 +164,7 @@ public final class StoreRecovery {
    * as a new history of this epoch. A damaged record costs all that follow it. Throws {@link
    * CorruptDataException} at any other damage.
    */
-  public void switchToSalvage(Set<String> mayGiveUp, Epoch epoch) {
+  public void switchToSalvage(Set<String> mayGiveUp, Epoch epoch, boolean isNewCluster) {
     try {
       LostParts lostParts = new LostParts(mayGiveUp);
       LogRecovery found = begin();
@@ -174,7 +174,8 @@ public final class StoreRecovery {
         found.requireNoHole(log);
       }
       Manifest left =
-          new Salvage(log, this::recover, lostParts).from(checkpoint, epoch, identity.groupId());
+          new Salvage(log, this::recover, lostParts)
+              .from(checkpoint, epoch, identity.groupId(), isNewCluster);
       if (left.isReadable()) {
         switchTo(left);
       } else {
