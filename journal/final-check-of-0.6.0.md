@@ -23,6 +23,10 @@ Nodes exchange addresses, also with a follower's. A follower is cut off, loses d
 | `88e8de11` | 1 | Two forced recoveries | 40,691 | 10 | Held. Nine writes were given up. |
 | `fa983ebb` | 1, and 3 | Slow nodes | 141,530 | 24 | Held |
 | `fa983ebb` | 3 | The faults that the third record had not reached, and a power cut of all | 8,399 | 7 | Held |
+| **`75a96814`**, with the last changes of the product | 1 | `run short` | 22,026 | 16 | **Held** |
+| **`75a96814`** | 3 | `run short` | 21,657 | 16 | **Held** |
+
+`run short` has a follower and one fault of each family, and took 9 minutes. It ran once, with new seeds.
 
 **The checker can fail.** It caught 37 of 37 violations that `plants.py` put into a sound record, one at a time. Eleven are of the new features, such as a change missing from the feed, a guard that was passed and a late variant that came back.
 
@@ -44,6 +48,7 @@ The ids are the checker's. The counts are of comparisons in the first six rows a
 | W16 to W22 | `add`, `if` and writes by filter see all earlier writes, and a 412 is true of some state in its interval. | Held: 7,048, 2,263 and 1,997 batches, and 3,168 refusals |
 | S1, S5, S8, S12 | A change of the configuration comes at one seq on every node. | Held: 177 changes |
 | R12 to R14, R19, R31, R38, R39, P3, P5 | Service goes on through a fault that is survived. The cluster heals within 60 s, and no node ends by itself. | **Broken once** in 116 faults, and mended |
+| R13 | A leader with a slow link, or one that loses its large packets, is replaced within 10 to 15 s. | **Broken** if the link loses [most large packets but not all](bugs/policed-primary-keeps-role.md) |
 | Q40, C11 | Errors are well formed, and none is a 500. | Held: 41,951 |
 | N1 | A copy that applies the feed equals a whole export, with filters and `fields`. Each id comes once, in order. | Held: 2,823 answers, 33 of them resumed on another node |
 | N2 | Restarts, takeovers, replaced disks and repairs lose no changes. | Held: each of 63 refusals came with a new schema under a filter, a full disk or a forced recovery |
@@ -98,8 +103,8 @@ A star means that the role moved. A node that is short of CPU shares one core wi
 No search failed and their p99 never left, with three exceptions. In the second run with small packets, 1.1% failed and the p99 took 6 s.
 With three partitions it stayed at 52 and 84 ms while the primary or a standby was short of CPU. That fault also takes one of the other eleven nodes' seven cores, so the cause is not known.
 
-**The "never"** was 25 s without an acknowledged write. Loopback's packets have up to 64 KB, so that link lost most large messages and passed a few. Four handovers failed, since no successor could catch up, and the standbys changed about every second.
-The primary logged that it "cannot commit, nor be replaced just now". It was replaced as the fault ended. With `--small-packets` that did not recur in two tries, so it is a lead and not a find.
+**The "never"** was 25 s without an acknowledged write, in which four handovers failed. Loopback's packets have up to 64 KB, so that link lost most large messages and passed a few.
+It recurred in four tries of four on `75a96814`, and is [a known issue](bugs/policed-primary-keeps-role.md).
 
 ## What failed, and leads
 
