@@ -138,7 +138,9 @@ def jobs_of(module: Path, times: dict[str, float], options: list[str], may_bundl
         apart = [method for method in apart if f" {method}(" in text]
         jobs += [junit(module, pool, f"{file.stem}#{method}", [*select, f"--include-methodname=.*#{method}"], options)
                  for method in apart]
-        if may_bundle and pool is Pool.COMPUTING and not apart and f"{module.name}/{file.stem}" not in times:
+        is_short = not apart and f"{module.name}/{file.stem}" not in times
+        # What other classes have left may be freed while this one weighs the heap.
+        if may_bundle and pool is Pool.COMPUTING and is_short and "System.gc()" not in text:
             short.append(select)
         else:
             others = [f"--exclude-methodname=.*#{method}" for method in apart]

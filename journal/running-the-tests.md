@@ -97,3 +97,9 @@ A cluster of three nodes costs 32 s of processor time to start, and half a core 
 With those mends, `116849d9` took 45 min 37 s on 32 fast cores, of which the build took 151 s and the campaigns 904 s. 9,362 tests passed, and no test of a cluster starved. The three failures were a checker's mistake on one seed, and [the chart's two rehearsals](kubernetes.md).
 The aim of 30 minutes is missed: the clusters take about 28, with the machine often under half busy.
 A model that wrote none of them read the changes to `ServesWithinLag`, `Standings`, `PinsTest`, `Comparison.clear` and `ExportEndingsTest`, and accepted them.
+
+## A test that weighs the heap
+
+In the whole check of `75a96814`, `KeptHeapTest` saw the heap grow by 3.5 MB, where it expects 4.2 to 10.5. It shared a starved JVM with nine other classes. By itself it gave 5.1 to 5.4 MB in three runs, and 5.6 in the same bundle again.
+It takes the difference of two readings of the whole heap, so whatever an earlier class has left, and is freed in between, counts against it. **That is our reading, and was not reproduced.**
+A class that calls `System.gc()` now gets a JVM of its own. The test's limits are unchanged.
