@@ -22,8 +22,11 @@ final class ChildDiskSpace {
   /** A standby that has been seen with room is given this long to get it back. */
   private static final Duration PASSING = Duration.ofSeconds(10);
 
-  /** A node that has moved on is taken to be as it was for this long. */
-  private static final Duration REMEMBERED = Duration.ofMinutes(1);
+  /**
+   * A node that has moved on is taken to be as it was for this long. Meanwhile the group may lack a
+   * zone that only that node could add.
+   */
+  private static final Duration REMEMBERED = Duration.ofSeconds(30);
 
   /**
    * Room counts once it has lasted this long. Two nodes measure at different moments, so a child
