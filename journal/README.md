@@ -262,6 +262,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Review of the tests that were changed for 0.5.0](review-of-tests-changed-for-0.5.0.md)
 - [The last check of 0.5.0](final-check-of-0.5.0.md)
 - [The last check of 0.6.0: the promises](final-check-of-0.6.0.md)
+- [What 0.6.0 aimed at, and what it missed](what-0.6.0-missed.md)
 - [Trying to break the fixes of the losses](testing-the-fixes-of-losses.md)
 - [Testing the health policy](testing-the-health-policy.md)
 - [Testing the feed of changes](testing-the-feed.md)
