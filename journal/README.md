@@ -272,6 +272,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 
 ## Reports of runs
 
+- [The figures of 0.6.0, beside 0.5.0, OpenSearch and the baseline](runs/figures-0.6.0.md)
 - [The third comparison of 0.6.0 with 0.5.0](runs/third-comparison-with-0.5.0.md)
 - [Old bugs, old data and the old manual on 0.6.0](runs/regressions-0.6.0.md)
 - [An independent check of the upgrade to 0.6.0](runs/upgrade-check-0.6.0.md)
