@@ -24,6 +24,31 @@ A step stops once it cannot hold a p99 of 20 ms. The seeds were 948511 to 948513
 **The medians differ 1.42 times, against an aim of 2.5.** The comparison before gave 1.11, with runs from 1,502 to 1,784. [One cause of such spread](../what-the-compiler-sees.md) was mended in between, but these runs do not show how much of the gain is due to that.
 This driver has no oracle for relevance order or facet counts. No export ran and no node failed, and we did not check that each step met a large merge.
 
+## `bazaar`
+
+This is `75a96814` too, and both builds had its driver. The seeds were 959621 to 959623, and the data's fingerprint was `d3d781da`. `held` with one try is one step of 60 s at 70%.
+
+    bin/tessera-bench capacity --home BUILD --workload bazaar --data DIR --phases flat,held --tries 1 --age 20s --warm-up 50s --duration 60s --seed N
+
+| | 0.5.0, turns 1 to 3 | 0.6.0, turns 1 to 3 |
+| --- | --- | --- |
+| Searches a second for each core, flat out | 142, 128, 121 | 449, 218, 376 |
+| Searches missed meanwhile, % | 22, 9.1, 30 | 0, 0.002, 0 |
+| Time to acknowledge meanwhile, p99 in ms | 212, 140, 139 | 131, 148, 144 |
+| p99 at 70%, ms | 144, then over 1% missed twice | **542, 39, 20.9** |
+| Searches refused in that step | 11, 378, 227 | **527**, 0, 0 |
+| The replica's index memory, MiB | 7,080, 5,940, 8,150 | 9,780, 8,730, 9,450 |
+| First load, thousands of listings a second | 29, 69, 43 | 60, 39, 41 |
+| Answers that the oracle checked | 763, 843, 747 | 1,253, 1,212, 1,251 |
+| Answers flagged as wrong | 0, 1, 1 | 0, 0, 0 |
+| Seconds that the run took | 361, 278, 322 | 424, 484, 485 |
+| Seconds that the host made the cores wait | 453, 152, 24 | 74, 166, 3 |
+
+The medians differ 2.9 times, and the turns 3.2, 1.7 and 3.1. **The host was busy and uneven, so this is weak evidence that the aim of 2.5 is met.** The last turn was the quietest. No run held a p99 of 20 ms at 70%.
+The runs' lengths explain why the comparison before got no figure within its limit of 340 s.
+
+The flagged answers of 0.5.0 were to `faux leather gaming desks` and `deep cycle battery`. The reasons were cut from the output, so we cannot say whether they are faults or only its older rules of matching.
+
 ## Plain searches and the top rate
 
 This is `98f31971`, before the last changes to searches. Both builds had its driver, and the seeds were 915271 to 915273. The primary had 12 cores and the replica 4, with files on one disk.
@@ -44,7 +69,7 @@ This is `98f31971`, before the last changes to searches. Both builds had its dri
 | Checked answers, none of them wrong | 4,677, 5,407, 5,402 | 5,966, 5,470, 5,323 | | |
 | Seconds that the host made the cores wait | 157, 42, 33 | 33, 50, 46 | | |
 
-Plain searches got slower. The host was busy, but [the engine alone](../what-the-compiler-sees.md) gave 0.89 at a later commit, so it is not noise.
+Plain searches got slower. The host was busy, but [the engine alone](../what-the-compiler-sees.md) was slower too at a later commit, so it is not noise.
 
 ## Feeds
 
@@ -73,7 +98,7 @@ Only `relist` meets its targets. In its warm-up, which had no ramp, cold nodes r
 The driver's lateness counts as latency. It used 7.3 of its 9 cores for `single`, and 3.5 of 4 for the sale, on a busy host. So the sale is not shown to hold, but this run does not find the cluster's limit either. Its minutes took 261, 257, 260, 296 and 291 thousand a second.
 
 **`long` did not finish.** The host made its cores wait for 467 s. After 220 s it was taking 30,000 to 40,000 updates a second, with 78 to 103 segments. Some 25 s later a node's process ended, which stopped the driver before it had checked the answers.
-The logs were lost with the machine. Three nodes' files may have filled the memory, but that is a guess.
+The logs were lost with the machine. Three nodes' files may have filled the memory, but that is a guess, and the run was not repeated.
 
 ## Beside OpenSearch
 
