@@ -4,7 +4,7 @@
 
   <groupId>tessera</groupId>
   <artifactId>tessera</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A replicated search index for marketplaces</description>
 

@@ -1,4 +1,4 @@
-# Build it at the top of an unpacked release: docker build -f deploy/Dockerfile -t tessera:0.6.0 .
+# Build it at the top of an unpacked release: docker build -f deploy/Dockerfile -t tessera:0.7.0 .
 FROM eclipse-temurin:25-jdk
 COPY bin /opt/tessera/bin
 COPY lib /opt/tessera/lib

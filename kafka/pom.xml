@@ -5,7 +5,7 @@
   <parent>
     <groupId>tessera</groupId>
     <artifactId>tessera</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tessera-kafka</artifactId>
   <description>The Kafka Connect sink</description>

@@ -8,16 +8,16 @@ import tessera.cluster.env.Network.Envelope;
 import tessera.store.config.Formats;
 
 /**
- * Keeps out all messages from nodes older than 0.5.0, so that none is ever followed, counted or
- * taken as evidence. Those of 0.5.0 are kept out too while the cluster's formats are older than
+ * Keeps out all messages from nodes older than 0.6.0, so that none is ever followed, counted or
+ * taken as evidence. Those of 0.6.0 are kept out too while the cluster's formats are older than
  * theirs, since they then work with such nodes.
  */
 public final class PeerGate {
   public static final String TOO_OLD =
-      "a node older than 0.5.0 cannot run beside this one; stop all nodes, and start them on this release";
+      "a node older than 0.6.0 cannot run beside this one; stop all nodes, and start them on this release";
 
   private static final String NOT_RISEN =
-      "this node's formats are older than 0.5.0's, so the cluster may have an earlier node; finish the upgrade to 0.5.0, or stop all nodes and start them on this release";
+      "this node's formats are older than 0.6.0's, so the cluster may have an earlier node; finish the upgrade to 0.6.0, or stop all nodes and start them on this release";
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerGate.class);
 
@@ -48,7 +48,7 @@ public final class PeerGate {
     return hasCaughtUp
         && self.store()
             .config()
-            .filter(own -> !own.formats().hasLog(Formats.FIFTH_LOG))
+            .filter(own -> !own.formats().hasLog(Formats.SIXTH_LOG))
             .isPresent();
   }
 

@@ -28,7 +28,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 public final class SegmentOutput {
   static final int MAGIC = 0x47455354; // "TSEG"
   public static final int OLDEST_VERSION = 4;
-  public static final int VERSION = 6;
+  public static final int VERSION = 7;
   public static final int HEADER_BYTES = 2 * Integer.BYTES;
   public static final int PADDING_BYTES = 64;
   static final int TRAILER_BYTES = 3 * Long.BYTES + Integer.BYTES;

@@ -30,7 +30,8 @@ import tessera.index.text.RaisedMarks.Reading;
 public record Analysis(int version, List<Language> languages, boolean hasTextOfNoLanguage) {
   public static final int OLDEST_VERSION = 1;
   public static final int SIXTH_VERSION = 6;
-  public static final int VERSION = SIXTH_VERSION;
+  public static final int SEVENTH_VERSION = 7;
+  public static final int VERSION = SEVENTH_VERSION;
 
   public static final Analysis OLDEST = new Analysis(OLDEST_VERSION, List.of());
 

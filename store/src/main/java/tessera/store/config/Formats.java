@@ -19,22 +19,26 @@ import tessera.index.text.Analysis;
  */
 public record Formats(int wire, int log, int segment, int analysis) {
   public static final int FIRST_WIRE = 1;
-  public static final int WIRE = 5;
+  public static final int WIRE = 6;
   public static final int FIRST_LOG = 1;
   public static final int SECOND_LOG = 2;
   public static final int THIRD_LOG = 3;
   public static final int FOURTH_LOG = 4;
   public static final int FIFTH_LOG = 5;
   public static final int SIXTH_LOG = 6;
+  public static final int SEVENTH_LOG = 7;
 
   /** The newest. It moves with each release, so a gate names one of the numbers above. */
-  public static final int LOG = SIXTH_LOG;
+  public static final int LOG = SEVENTH_LOG;
 
   /** Those of 0.4.0. A log with older ones rises to these when it is opened, which takes no seq. */
   public static final Formats LEAST_WRITTEN = new Formats(3, FOURTH_LOG, 5, 4);
 
-  /** Those of 0.5.0, the only other release that may run beside this one. */
-  public static final Formats PREVIOUS = new Formats(4, FIFTH_LOG, 5, 5);
+  /** Those of 0.5.0, the first in which partitions can begin a new cluster together. */
+  public static final Formats OF_FIFTH_RELEASE = new Formats(4, FIFTH_LOG, 5, 5);
+
+  /** Those of 0.6.0, the only other release that may run beside this one. */
+  public static final Formats PREVIOUS = new Formats(5, SIXTH_LOG, 6, 6);
 
   /** The versions that a release reads. */
   public record Range(Formats oldest, Formats newest) {

@@ -107,7 +107,7 @@ public record Alignment(Map<GroupId, RoundHistory> histories) {
         best.inherited(),
         List.copyOf(terms),
         ancestors,
-        best.config().raisedTo(Formats.PREVIOUS));
+        best.config().raisedTo(Formats.OF_FIFTH_RELEASE));
   }
 
   /** From this seq on, batches may be applied in only some partitions. It is 0 if none is. */
