@@ -30,7 +30,8 @@ class EarlierReleasesIT extends Upgrade {
     Release.SECOND + ",reference",
     Release.THIRD + ",market",
     Release.FOURTH + ",market",
-    Release.FIFTH + ",market"
+    Release.FIFTH + ",market",
+    Release.SIXTH + ",market"
   })
   void itsDirectoriesAndItsBackupOpenWhole(String commit, String workload) throws Exception {
     startOn(commit, workload);
@@ -87,14 +88,15 @@ class EarlierReleasesIT extends Upgrade {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {Release.FIRST, Release.SECOND, Release.THIRD, Release.FOURTH})
+  @ValueSource(
+      strings = {Release.FIRST, Release.SECOND, Release.THIRD, Release.FOURTH, Release.FIFTH})
   void aNodeTakesNoPartBesideOneThatIsTooOldAndSaysWhy(String commit) throws Exception {
     startOn(commit, "reference");
     String early = cluster.withRole("standby").getFirst();
     stop(early);
     cluster.start(early, THIS);
     Await.until(
-        early + " to say why", PATIENCE, () -> cluster.log(early).contains("older than 0.5.0"));
+        early + " to say why", PATIENCE, () -> cluster.log(early).contains("older than 0.6.0"));
     shop.update();
     Thread.sleep(Duration.ofSeconds(3));
     assertThat(cluster.ask(early, "/v1/status").required("serving").asBoolean()).isFalse();

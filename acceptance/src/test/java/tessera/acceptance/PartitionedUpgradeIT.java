@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 class PartitionedUpgradeIT extends Upgrade {
   @BeforeEach
   void start() throws Exception {
-    startOn(Release.FIFTH, "market", List.of("--partitions=2", "--replicas=2"));
+    startOn(Release.SIXTH, "market", List.of("--partitions=2", "--replicas=2"));
     beginToMix();
   }
 

@@ -18,6 +18,7 @@ record Release(Path home) {
   static final String THIRD = "b0245f45";
   static final String FOURTH = "b0401fef";
   static final String FIFTH = "ddf90802";
+  static final String SIXTH = "edd1c13b";
 
   /** What {@code bin/unpack-release} ends with if the history lacks the commit. */
   private static final int NO_SUCH_COMMIT = 3;

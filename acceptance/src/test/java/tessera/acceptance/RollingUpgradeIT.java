@@ -26,7 +26,7 @@ class RollingUpgradeIT extends Upgrade {
   @ParameterizedTest
   @ValueSource(strings = {"market", "reference"})
   void aClusterTakesItOneNodeAtATimeUnderLoad(String workload) throws Exception {
-    startOn(Release.FIFTH, workload);
+    startOn(Release.SIXTH, workload);
     beginToMix();
     JsonNode oldFormats = formats();
     String first = cluster.withRole("standby").getFirst();

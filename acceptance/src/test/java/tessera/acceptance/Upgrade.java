@@ -81,6 +81,7 @@ abstract class Upgrade {
   @AutoClose FixedSearches fixed;
   private Written versioned;
   private boolean previousHoldsEarlyPatches;
+  private int firstLog;
 
   /** Leaves versions, remembered deletes, keys, synonyms, an added field and merged segments. */
   void startOn(String commit, String workload) throws Exception {
@@ -97,6 +98,7 @@ abstract class Upgrade {
             previous,
             Stream.concat(layout.stream(), Stream.of(lease)).toArray());
     cluster.startAll(previous);
+    firstLog = formats().path("log").asInt(Formats.FIRST_LOG);
     shop = new Shop(cluster.nodes.stream().map(cluster::address).toList(), Shop.Lines.of(workload));
     // Nodes come and go from here on, so their pins may go unheard.
     shop.driver.history().add(new History.Fault(0, Long.MAX_VALUE));
@@ -243,7 +245,7 @@ abstract class Upgrade {
         .map(write -> Token.parse(write.answer().token()))
         .filter(token -> earlier.contains(token.epoch().value()))
         .forEach(token -> history.add(new History.ByEarlierRelease(token.seq())));
-    history.add(new History.EarlierFormats(rise));
+    history.add(new History.EarlierFormats(firstLog, rise));
     Verdict verdict = Audit.check(shop.driver, LIMITS, false);
     assertThat(verdict.violations()).isEmpty();
     assertThat(verdict.coverage().endStateCompared()).isTrue();

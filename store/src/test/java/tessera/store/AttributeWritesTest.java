@@ -209,7 +209,7 @@ class AttributeWritesTest {
   void anAttributeGetsNoVersionWhileThePreviousReleaseMayLead() {
     try (Rig mixed = new Rig(directory.resolve("mixed"))) {
       mixed.schema = SCHEMA;
-      mixed.formats = Formats.PREVIOUS;
+      mixed.formats = Formats.OF_FIFTH_RELEASE;
       String patch = "{\"patch\":{\"id\":\"a\",\"specs.size\":\"S\"},\"version\":1}";
 
       assertThat(((Refused) mixed.lead().write(patch, null)).detail()).contains("this release");

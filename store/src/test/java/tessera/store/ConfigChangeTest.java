@@ -49,7 +49,7 @@ class ConfigChangeTest {
   void whatAnEarlierReleaseCannotReadOfLanguagesWaitsForTheFormats() {
     Config mixed =
         new Config(Schema.listings().changedBy("{\"analysis\": 5}").toJson(), Limits.DEFAULT)
-            .withFormats(Formats.PREVIOUS);
+            .withFormats(Formats.OF_FIFTH_RELEASE);
     var rule =
         new ConfigChange.SetSynonyms("[{\"words\":[\"a\",\"b\"],\"language\":\"de\"}]", null);
     var word = new ConfigChange.SetSynonyms("[{\"words\":[\"a\",\"language\"]}]", null);

@@ -313,7 +313,7 @@ class DeletedFiltersTest {
     rig.close();
     rig = new Rig(directory.resolve("mixed"));
     rig.schema = SCHEMA;
-    rig.formats = Formats.PREVIOUS;
+    rig.formats = Formats.OF_FIFTH_RELEASE;
     rig.lead();
 
     save(message("p", 3));

@@ -558,7 +558,7 @@ class RecoveryTest {
     load();
     rig.restart();
     rig.lead();
-    assertThat(rig.store.config().orElseThrow().formats().hasLog(Formats.SIXTH_LOG)).isTrue();
+    assertThat(rig.store.config().orElseThrow().formats().hasLog(Formats.LOG)).isTrue();
   }
 
   private void giveUpARunOfKeys() throws IOException {

@@ -9,7 +9,6 @@ import java.util.List;
 import tessera.cluster.api.Ask;
 import tessera.cluster.env.Addressee;
 import tessera.index.Refusal;
-import tessera.store.config.Formats;
 import tessera.store.id.Token;
 
 /**
@@ -24,8 +23,7 @@ import tessera.store.id.Token;
  *   BEAT     nothing; but the asking end's first has a frame with its {@link Addressee}
  * </pre>
  *
- * <p>0.5.0 takes the wire for part of the partition, and so refuses the asks of any other release.
- * Its own have 0 there. It must answer a watch, so that has 0 too, and the wire as its body.
+ * <p>A watch has 0 for its wire, and the wire as its body.
  */
 record AskFrame(Type type, long id, byte[] payload) {
   enum Type {
@@ -78,8 +76,7 @@ record AskFrame(Type type, long id, byte[] payload) {
     int stated = in.getShort();
     byte[] body = Arrays.copyOfRange(payload, ASK_HEAD_BYTES, payload.length);
     int wire = kind == Ask.Kind.WATCH && body.length > 0 ? body[0] : stated;
-    return new Ask(
-        kind, in.getShort(), Token.readFrom(in), body, wire == 0 ? Formats.PREVIOUS.wire() : wire);
+    return new Ask(kind, in.getShort(), Token.readFrom(in), body, wire);
   }
 
   Addressee toAddressee() {

@@ -34,7 +34,7 @@ class ReleasedFramesTest {
   private static final Path FIXTURES = Path.of("../fixtures");
 
   /** The only release whose nodes talk to this one's. */
-  private static final Path PREVIOUS_RELEASE = FIXTURES.resolve("0.5.0");
+  private static final Path PREVIOUS_RELEASE = FIXTURES.resolve("0.6.0");
 
   /**
    * The frames were drawn at random, with nulls wherever a type allowed them. These it allowed only

@@ -86,8 +86,7 @@ public final class ClusterSimulation {
   private void run() {
     world.note(cluster.layout()::toString);
     cluster.network().setLatency(Duration.ofNanos(dice.spread(50_000, 2_000_000)));
-    Rollout rollout =
-        dice.chance(0.1) && Rollout.suits(cluster) ? new Rollout(cluster, dice.fork()) : null;
+    Rollout rollout = dice.chance(0.1) ? new Rollout(cluster, dice.fork()) : null;
     startUnevenly(cluster, dice);
     RecordLoss recordLoss = new RecordLoss(cluster, dice.fork());
     Clients clients = new Clients(cluster);

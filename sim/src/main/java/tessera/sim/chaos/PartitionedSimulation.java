@@ -72,8 +72,7 @@ public final class PartitionedSimulation {
       world.coverage().count("clusters that placed their nodes");
       cluster.machines().forEach(Machine::leavePlacementToTheCluster);
     }
-    Rollout rollout =
-        dice.chance(0.1) && Rollout.suits(cluster) ? new Rollout(cluster, dice.fork()) : null;
+    Rollout rollout = dice.chance(0.1) ? new Rollout(cluster, dice.fork()) : null;
     ClusterSimulation.startUnevenly(cluster, dice);
     RecordLoss recordLoss = new RecordLoss(cluster, dice.fork());
     Clients clients = new Clients(cluster);

@@ -37,11 +37,6 @@ final class Rollout {
     changeOneSoon();
   }
 
-  /** No cluster of the last release has a vector field. */
-  static boolean suits(Cluster cluster) {
-    return cluster.layout().schema().vectorFields().isEmpty();
-  }
-
   /** A machine runs the release that it was given once some fault has restarted it. */
   private void changeOneSoon() {
     cluster

@@ -44,7 +44,7 @@ final class OneHistory implements Invariant.OfStandings {
   private final NavigableMap<LogPosition, Long> seqs;
 
   private final NavigableSet<Long> lagSeqs = new TreeSet<>();
-  private boolean hadEarlierFormats;
+  private int earliestLog = Formats.LOG;
   private long risenBySeq = Long.MAX_VALUE;
   private Epoch forcedIn = Epoch.NONE;
   private Epoch judgedIn = Epoch.NONE;
@@ -70,7 +70,7 @@ final class OneHistory implements Invariant.OfStandings {
   OneHistory ofNewCluster() {
     var next = new OneHistory(cluster, everCommitted, checksums, seqs);
     next.lagSeqs.addAll(lagSeqs);
-    next.hadEarlierFormats = hadEarlierFormats;
+    next.earliestLog = earliestLog;
     next.risenBySeq = risenBySeq;
     return next;
   }
@@ -86,7 +86,8 @@ final class OneHistory implements Invariant.OfStandings {
   }
 
   Optional<History.EarlierFormats> earlierFormats() {
-    return Optional.of(new History.EarlierFormats(risenBySeq)).filter(_ -> hadEarlierFormats);
+    return Optional.of(new History.EarlierFormats(earliestLog, risenBySeq))
+        .filter(_ -> earliestLog < Formats.LOG);
   }
 
   boolean contains(LogId id) {
@@ -126,7 +127,7 @@ final class OneHistory implements Invariant.OfStandings {
       }
     }
     store.config().ifPresent(this::noteSeqsOf);
-    if (store.config().filter(config -> config.formats().hasLog(Formats.SIXTH_LOG)).isPresent()) {
+    if (store.config().filter(config -> config.formats().hasLog(Formats.LOG)).isPresent()) {
       risenBySeq = Math.min(risenBySeq, store.snapshots().newestSeq());
     }
     seqs.putIfAbsent(committed.position(), store.snapshots().newestSeq());
@@ -159,7 +160,7 @@ final class OneHistory implements Invariant.OfStandings {
   }
 
   private void noteSeqsOf(Config config) {
-    hadEarlierFormats |= !config.formats().hasLog(Formats.SIXTH_LOG);
+    earliestLog = Math.min(earliestLog, config.formats().log());
     if (config.pendingLag() != null) {
       lagSeqs.add(config.pendingLag().since());
     }

@@ -22,6 +22,7 @@ import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.probe.Mirror;
 import tessera.store.changes.IdRun;
 import tessera.store.config.ConfigChange.SetLimits;
+import tessera.store.config.Formats;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -232,8 +233,8 @@ class ChangeHistoryTest extends Scenario {
   }
 
   @Test
-  void noneAreKeptWhileANodeMayRunThePreviousRelease() {
-    startOnThePreviousRelease(3);
+  void noneAreKeptInTheFifthLog() {
+    startOn(Formats.OF_FIFTH_RELEASE, 3);
     assertThat(refusalOf(keep(AMPLE_BYTES))).isEqualTo(Refusal.Code.UNAVAILABLE);
     assertUnknown(mirrorOf(p, "{}"), p);
   }

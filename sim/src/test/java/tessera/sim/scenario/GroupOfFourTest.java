@@ -318,7 +318,7 @@ class GroupOfFourTest extends Scenario {
     cluster.machines().forEach(machine -> machine.loop().steady(Lane.PARSE, Lane.FLUSH));
     cluster.runFor(ofSeconds(50));
     assertNoWriteTakes(
-        ofMillis(100), () -> s1.store().config().orElseThrow().formats().hasLog(Formats.SIXTH_LOG));
+        ofMillis(100), () -> s1.store().config().orElseThrow().formats().hasLog(Formats.LOG));
 
     cluster.machines().forEach(this::restartUnderWrites);
   }

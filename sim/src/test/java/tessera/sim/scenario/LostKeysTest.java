@@ -28,10 +28,10 @@ class LostKeysTest extends PartitionScenario {
 
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "1, true", "2, true"})
-  void afterAForcedRecoveryFromOlderLogs(int partitions, boolean onPreviousFormats) {
+  void afterAForcedRecoveryFromOlderLogs(int partitions, boolean onFifthLog) {
     Layout layout = Layout.of(3).withPartitions(partitions);
-    if (onPreviousFormats) {
-      startOn(Formats.PREVIOUS, layout);
+    if (onFifthLog) {
+      startOn(Formats.OF_FIFTH_RELEASE, layout);
     } else {
       start(layout);
     }

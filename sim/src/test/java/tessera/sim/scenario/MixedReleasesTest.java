@@ -86,7 +86,7 @@ class MixedReleasesTest extends PartitionScenario {
   }
 
   private void assertWritesByWordsWait(int partitions) {
-    startOnThePreviousFormats(Layout.of(3).withPartitions(partitions));
+    startUpgradedFrom(Formats.OF_FIFTH_RELEASE, Layout.of(3).withPartitions(partitions));
     save(OIL.formatted(A), OIL.formatted(B));
     List<Packet> proposals = watch(carrying(Propose.class));
 
@@ -107,7 +107,7 @@ class MixedReleasesTest extends PartitionScenario {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aWriteThatNamesOneAttributeWaitsForTheFormats(int partitions) {
-    startOnThePreviousFormats(withAttributes(partitions));
+    startUpgradedFrom(Formats.OF_FIFTH_RELEASE, withAttributes(partitions));
     save(
         "{'put':{'id':'%s','title':'specs.size','specs':{'size':'L'},'more':{'specs.size':1}}}"
             .formatted(A));
@@ -153,7 +153,7 @@ class MixedReleasesTest extends PartitionScenario {
 
   /** The proposal is as a primary of the previous release would make it. */
   private String voteOn(String line) {
-    startOnThePreviousFormats(withAttributes(2));
+    startUpgradedFrom(Formats.OF_FIFTH_RELEASE, withAttributes(2));
     save(OIL.formatted(A));
     var real = carrying(Propose.class).and(packet -> packet.envelope().to() != null);
     List<Packet> proposals = watch(real);

@@ -137,7 +137,7 @@ abstract class Scenario implements AutoCloseable {
     begin(cluster.machines().subList(0, nodes));
   }
 
-  /** Its nodes read only the formats of 0.5.0, so those never rise. */
+  /** Its nodes read only the formats of 0.6.0, so those never rise. */
   void startOnThePreviousRelease(int nodes) {
     startOn(Formats.PREVIOUS, nodes);
   }
@@ -158,10 +158,15 @@ abstract class Scenario implements AutoCloseable {
     begin(cluster.machines());
   }
 
-  /** Its nodes have just been upgraded, and its formats are still those of 0.5.0. */
+  /** Its nodes have just been upgraded, and its formats are still those of 0.6.0. */
   void startOnThePreviousFormats(Layout layout) {
+    startUpgradedFrom(Formats.PREVIOUS, layout);
+  }
+
+  /** Its nodes run this release, and these formats rise a minute after they have started. */
+  void startUpgradedFrom(Formats formats, Layout layout) {
     cluster = new Cluster(world, layout);
-    cluster.coordinator().initialiseWith(Formats.PREVIOUS);
+    cluster.coordinator().initialiseWith(formats);
     begin(cluster.machines());
   }
 

@@ -69,10 +69,8 @@ class SourceOffsetsTest extends PartitionScenario {
   }
 
   @Test
-  void noneIsKeptWhileANodeRunsThePreviousRelease() {
-    startOnThePreviousFormats(Layout.of(3));
-    s2.install(Formats.Range.PREVIOUS_RELEASE);
-    s2.restart();
+  void noneIsKeptInTheFifthLog() {
+    startOn(Formats.OF_FIFTH_RELEASE, 3);
 
     assertThat(((Refused) cluster.await(raise(s1, REACHED))).code().retryable()).isTrue();
   }

@@ -53,7 +53,9 @@ public final class Checker {
     if (history.earlierFormats().isPresent()) {
       long rise = seqOfRise(history.earlierFormats().get());
       configSeqs.add(rise);
-      oracle.rememberNoFiltersBefore(rise);
+      if (!history.earlierFormats().get().remembersFilters()) {
+        oracle.rememberNoFiltersBefore(rise);
+      }
     }
     Commits commits = new Commits(writes, configSeqs, history.seqJumps(), findings);
     Handles handles = new Handles(writes, reads);

@@ -46,10 +46,16 @@ public final class History {
   /**
    * The cluster began with the formats of an earlier release.
    *
+   * @param log the format of its log then
    * @param risenBySeq a seq by which they were seen to have risen, or the greatest long. The rise
    *     took the only seq up to there that nothing else has.
    */
-  public record EarlierFormats(long risenBySeq) {}
+  public record EarlierFormats(int log, long risenBySeq) {
+    /** Before log format 6, a delete by filter left only tombstones. */
+    public boolean remembersFilters() {
+      return log >= 6;
+    }
+  }
 
   /** A forced recovery that lost nothing went from one seq straight to another. */
   public record SeqJump(long fromSeq, long toSeq) {}

@@ -218,7 +218,7 @@ class CheckerTest {
   }
 
   private void rise(Script s, long bySeq, int seqOfBatch) {
-    s.history.add(new History.EarlierFormats(bySeq));
+    s.history.add(new History.EarlierFormats(5, bySeq));
     s.write(deleteA, acked(seqOfBatch, "[]"));
   }
 

@@ -95,7 +95,7 @@ final class Catalogue implements AutoCloseable {
   }
 
   static Catalogue ofPreviousRelease(Path directory, Schema schema) {
-    return new Catalogue(directory, schema, List.of(), Long.MAX_VALUE, Formats.PREVIOUS);
+    return new Catalogue(directory, schema, List.of(), Long.MAX_VALUE, Formats.OF_FIFTH_RELEASE);
   }
 
   private Catalogue(

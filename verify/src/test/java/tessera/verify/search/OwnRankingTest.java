@@ -320,7 +320,8 @@ class OwnRankingTest extends ShopFixture {
         "'rules':{'r':{'q':'a','boosts':[{'field':'place','from':9,'to':0,'points':5}]}}",
         stored,
         "rules.r: boosts: boost 1: field \"place\": needs a centre");
-    assertNotStored(CHEAP_MODEL, empty.withFormats(Formats.PREVIOUS), "a stored preset, model");
+    assertNotStored(
+        CHEAP_MODEL, empty.withFormats(Formats.OF_FIFTH_RELEASE), "a stored preset, model");
     var toKeyword =
         new ConfigChange.Reindex(json("'fields':{'price':{'type':'keyword'}}").toString());
     assertThatThrownBy(() -> toKeyword.applyTo(stored, 8)).hasMessageStartingWith("presets.p:");

@@ -127,7 +127,7 @@ class VectorFieldTest extends ShopFixture {
   void theFieldWaitsUntilEveryNodeReadsIt() {
     Config config =
         new Config(Schema.listings().changedBy("{\"analysis\":5}").toJson(), Limits.DEFAULT);
-    Config mixed = config.withFormats(Formats.PREVIOUS);
+    Config mixed = config.withFormats(Formats.OF_FIFTH_RELEASE);
     var reindex = new ConfigChange.Reindex("{\"analysis\":5,\"fields\":" + LOOK + "}");
     for (ConfigChange change : new ConfigChange[] {new ConfigChange.AddFields(LOOK), reindex}) {
       assertThatThrownBy(() -> change.applyTo(mixed, 1))
