@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
 import tessera.index.schema.Schema;
+import tessera.index.text.Analysis;
 import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
@@ -69,7 +70,8 @@ class ConfigChangeTest {
 
     assertThatThrownBy(() -> toNewest.applyTo(mixed, 1))
         .isInstanceOf(Refusal.class)
-        .hasMessageContaining("analysis 6 needs every node to run this release");
+        .hasMessageContaining(
+            "analysis " + Analysis.VERSION + " needs every node to run this release");
     assertThat(new ConfigChange.Reindex("{\"analysis\": 2}").applyTo(mixed, 1)).isEqualTo(mixed);
     assertThat(toNewest.applyTo(risen, 1).nextSchema()).isEqualTo(Schema.listings().toJson());
   }
