@@ -115,7 +115,13 @@ final class WriteHandler {
 
   private static Response answer(WriteOutcome outcome, boolean isDryRun) {
     return switch (outcome) {
-      case WriteOutcome.Saved(var token, var missing, var stale, var matched, var rejected) -> {
+      case WriteOutcome.Saved(
+              var token,
+              var missing,
+              var stale,
+              var matched,
+              var spared,
+              var rejected) -> {
         ObjectNode json =
             Json.MAPPER.createObjectNode().put("seq", token.seq()).put("token", token.encode());
         if (isDryRun) {
@@ -127,6 +133,9 @@ final class WriteHandler {
         }
         if (matched != null) {
           matched.forEach(json.putArray("matched")::add);
+        }
+        if (spared != null) {
+          spared.forEach(json.putArray("spared")::add);
         }
         if (rejected != null) {
           ArrayNode list = json.putArray("rejected");

@@ -1166,6 +1166,12 @@ components:
           type: array
           items: {type: integer}
           description: How many listings each `delete_where` and `patch_where` selected, in line order. Present if there is one.
+        spared:
+          type: array
+          items: {type: integer}
+          description: >-
+            For each of those lines, how many listings a search with its filter finds that it did not select,
+            because they lack the words as they were typed. Present if a filter has `words` or `phrase`.
         rejected:
           type: array
           description: The invalid lines, in order. Present with `invalid=skip`.

@@ -226,7 +226,7 @@ class RealThreadsTest {
       writer.submit(
           Batch.parse(lines.toString().getBytes(UTF_8), null, SCHEMA),
           outcome -> {
-            if (outcome instanceof WriteOutcome.Saved(Token token, _, _, _, _)) {
+            if (outcome instanceof WriteOutcome.Saved(Token token, _, _, _, _, _)) {
               int[] model = saved.clone();
               puts.forEach((n, stock) -> model[n] = stock);
               patches.forEach((n, stock) -> model[n] = model[n] == ABSENT ? ABSENT : stock);

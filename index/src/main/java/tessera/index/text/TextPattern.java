@@ -76,6 +76,16 @@ public record TextPattern(
     return new TextPattern(analysis, spellingsOf(query), null, query, null);
   }
 
+  /** Every word of a text, or all of them together, as they were typed. For one field. */
+  public static TextPattern ofTyped(String text, boolean isPhrase, Analysis analysis) {
+    Language language = analysis.languages().stream().findAny().orElse(null);
+    TypedWords typed = new TypedWords(text, isPhrase, language);
+    return new TextPattern(
+        analysis,
+        ofWords(text, analysis).words,
+        values -> typed.areIn(values.stream().map(Value::text).toList()));
+  }
+
   /** Every word, without a guess. */
   public static TextPattern ofCertainWords(String text, Analysis analysis) {
     CertainWords certain = new CertainWords(analysis.withNewestHtml(text), analysis);

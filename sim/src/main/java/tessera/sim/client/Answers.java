@@ -30,6 +30,9 @@ final class Answers {
         if (saved.matched() != null) {
           saved.matched().forEach(body.putArray("matched")::add);
         }
+        if (saved.spared() != null) {
+          saved.spared().forEach(body.putArray("spared")::add);
+        }
         yield Answer.of(200, Json.bytes(body.put("token", saved.token().encode())));
       }
     };

@@ -176,7 +176,12 @@ final class Seller {
       var first =
           new Token(record.ancestors().getFirst(), repeat.token().epoch(), repeat.token().seq());
       return new WriteOutcome.Saved(
-          first, repeat.missing(), repeat.stale(), repeat.matched(), repeat.rejected());
+          first,
+          repeat.missing(),
+          repeat.stale(),
+          repeat.matched(),
+          repeat.spared(),
+          repeat.rejected());
     }
     return outcome;
   }

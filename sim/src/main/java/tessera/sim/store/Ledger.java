@@ -129,7 +129,10 @@ final class Ledger {
       if (next.answer == null
           || !due.equals(
               new Oracle.Outcome(
-                  next.answer.missing(), next.answer.stale(), next.answer.matched()))) {
+                  next.answer.missing(),
+                  next.answer.stale(),
+                  next.answer.matched(),
+                  next.answer.spared()))) {
         throw new Violation("%s should get %s but got %s", next.key, due, next.answer);
       }
     }

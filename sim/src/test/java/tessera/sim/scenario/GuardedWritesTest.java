@@ -71,7 +71,7 @@ class GuardedWritesTest extends Scenario {
   private static Oracle.Outcome effects(WriteOutcome outcome) {
     assertThat(outcome).isInstanceOf(WriteOutcome.Saved.class);
     var saved = (WriteOutcome.Saved) outcome;
-    return new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched());
+    return new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched(), saved.spared());
   }
 
   private CompletableFuture<WriteOutcome> submit(byte[] batch, String key, WriteMode mode) {

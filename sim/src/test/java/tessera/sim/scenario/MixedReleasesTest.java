@@ -86,7 +86,7 @@ class MixedReleasesTest extends PartitionScenario {
   }
 
   private void assertWritesByWordsWait(int partitions) {
-    startUpgradedFrom(Formats.OF_FIFTH_RELEASE, Layout.of(3).withPartitions(partitions));
+    startOnThePreviousFormats(Layout.of(3).withPartitions(partitions));
     save(OIL.formatted(A), OIL.formatted(B));
     List<Packet> proposals = watch(carrying(Propose.class));
 
@@ -100,8 +100,12 @@ class MixedReleasesTest extends PartitionScenario {
 
     cluster.runFor(ofMinutes(2));
     assertThat(cluster.await(writeUnder(IF_PHRASE, IF_PHRASE))).isInstanceOf(Saved.class);
-    assertThat(((Saved) cluster.await(writeUnder(BY_WORDS, BY_WORDS))).matched())
-        .containsExactly(2);
+    save("{'patch':{'id':'%s','title':'oil-free'}}".formatted(B));
+    for (int tries = 0; tries < 2; tries++) {
+      Saved saved = (Saved) cluster.await(writeUnder(BY_WORDS, BY_WORDS));
+      assertThat(saved.matched()).containsExactly(1);
+      assertThat(saved.spared()).containsExactly(1);
+    }
   }
 
   @ParameterizedTest

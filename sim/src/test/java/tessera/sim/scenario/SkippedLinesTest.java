@@ -107,7 +107,7 @@ class SkippedLinesTest {
     }
     assertThat(outcome).isInstanceOf(WriteOutcome.Saved.class);
     var saved = (WriteOutcome.Saved) outcome;
-    assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched()))
+    assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched(), saved.spared()))
         .isEqualTo(oracle.apply(batch.valid));
     assertThat(saved.rejected()).map(RejectedLine::line).isEqualTo(batch.invalidLines);
   }

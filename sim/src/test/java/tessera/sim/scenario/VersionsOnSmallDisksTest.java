@@ -112,7 +112,8 @@ class VersionsOnSmallDisksTest extends Scenario {
     WriteOutcome outcome = cluster.await(p.call(node -> node.write(body, null)));
     cluster.runFor(ofMillis(200));
     if (outcome instanceof Saved saved) {
-      assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched()))
+      assertThat(
+              new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched(), saved.spared()))
           .as(lines)
           .isEqualTo(oracle.apply(body));
     } else {

@@ -13,6 +13,7 @@ import tessera.index.listing.RejectedLine;
  *
  * @param stale null unless an operation had a version
  * @param matched how many listings each line with a filter selected; null unless there is one
+ * @param spared how many near matches each of those spared; null unless one has words
  * @param rejected null unless it skipped invalid lines
  * @param refusal if it was refused, in which case it has no seq and no lists
  */
@@ -22,6 +23,7 @@ public record Receipt(
     List<String> missing,
     @Nullable List<String> stale,
     @Nullable List<Integer> matched,
+    @Nullable List<Integer> spared,
     @Nullable List<RejectedLine> rejected,
     @Nullable Refusal refusal) {
   /** Is stored for the seq of a refusal, whose list is then its code and its detail. */
@@ -32,6 +34,9 @@ public record Receipt(
 
   /** Stands before the counts, which come last. */
   private static final List<String> BEFORE_COUNTS = List.of(DIVIDER, DIVIDER);
+
+  /** Stands between the counts of what was matched and what was spared, from log format 7. */
+  private static final String BEFORE_SPARED = "spared";
 
   /** Comes first if there are rejected lines. Their count follows, and three items for each. */
   private static final List<String> BEFORE_REJECTED = Collections.nCopies(4, DIVIDER);
@@ -56,15 +61,21 @@ public record Receipt(
       List<String> missing,
       @Nullable List<String> stale,
       @Nullable List<Integer> matched) {
-    this(digest, seq, missing, stale, matched, null, null);
+    this(digest, seq, missing, stale, matched, null, null, null);
   }
 
   public Receipt rejecting(@Nullable List<RejectedLine> lines) {
-    return lines == null ? this : new Receipt(digest, seq, missing, stale, matched, lines, refusal);
+    return lines == null
+        ? this
+        : new Receipt(digest, seq, missing, stale, matched, spared, lines, refusal);
+  }
+
+  public Receipt sparing(@Nullable List<Integer> counts) {
+    return new Receipt(digest, seq, missing, stale, matched, counts, rejected, refusal);
   }
 
   public static Receipt of(long digest, Refusal refusal) {
-    return new Receipt(digest, NO_SEQ, List.of(), null, null, null, refusal);
+    return new Receipt(digest, NO_SEQ, List.of(), null, null, null, null, refusal);
   }
 
   static Receipt of(long digest, long seq, List<String> stored) {
@@ -82,18 +93,22 @@ public record Receipt(
     }
     int end = Collections.lastIndexOfSubList(stored, BEFORE_COUNTS);
     List<String> ids = end < 0 ? stored : stored.subList(0, end);
-    List<Integer> matched =
-        end < 0
-            ? null
-            : stored.stream()
-                .skip(end + (long) BEFORE_COUNTS.size())
-                .map(Integer::valueOf)
-                .toList();
+    List<String> counts =
+        end < 0 ? List.of() : stored.subList(end + BEFORE_COUNTS.size(), stored.size());
+    int mark = counts.indexOf(BEFORE_SPARED);
+    List<Integer> matched = end < 0 ? null : numbers(mark < 0 ? counts : counts.subList(0, mark));
     int divider = ids.indexOf(DIVIDER);
-    return divider < 0
-        ? new Receipt(digest, seq, ids, null, matched)
-        : new Receipt(
-            digest, seq, ids.subList(0, divider), ids.subList(divider + 1, ids.size()), matched);
+    return new Receipt(
+            digest,
+            seq,
+            divider < 0 ? ids : ids.subList(0, divider),
+            divider < 0 ? null : ids.subList(divider + 1, ids.size()),
+            matched)
+        .sparing(mark < 0 ? null : numbers(counts.subList(mark + 1, counts.size())));
+  }
+
+  private static List<Integer> numbers(List<String> stored) {
+    return stored.stream().map(Integer::valueOf).toList();
   }
 
   /** The most heap that reading one takes, whose lists are stored in so many bytes. */
@@ -131,6 +146,10 @@ public record Receipt(
     if (matched != null) {
       stored.addAll(BEFORE_COUNTS);
       matched.forEach(count -> stored.add(count.toString()));
+    }
+    if (spared != null) {
+      stored.add(BEFORE_SPARED);
+      spared.forEach(count -> stored.add(count.toString()));
     }
     return stored;
   }

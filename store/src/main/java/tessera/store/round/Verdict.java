@@ -1,7 +1,9 @@
 package tessera.store.round;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 
 /**
@@ -15,12 +17,17 @@ public sealed interface Verdict {
    *
    * @param hasVersions whether any has a version, so that the answer lists the stale ones
    * @param matched how many listings each line with a filter selected
+   * @param spared how many near matches each of those spared; null unless one has words
    */
   record Accepted(
-      List<LineId> missing, List<LineId> stale, boolean hasVersions, List<Integer> matched)
+      List<LineId> missing,
+      List<LineId> stale,
+      boolean hasVersions,
+      List<Integer> matched,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> spared)
       implements Verdict {
     public Accepted(List<LineId> missing, List<LineId> stale, boolean hasVersions) {
-      this(missing, stale, hasVersions, List.of());
+      this(missing, stale, hasVersions, List.of(), null);
     }
   }
 

@@ -86,6 +86,11 @@ public final class Batch {
       return rule == null ? null : rule.where();
     }
 
+    /** The near matches that its filter spares, if that has words. */
+    public @Nullable ListingFilter near() {
+      return rule == null ? null : rule.near();
+    }
+
     /** The versions that it restores, if it does. */
     public byte @Nullable [] restored() {
       return rule == null ? null : rule.restored();
@@ -318,7 +323,7 @@ public final class Batch {
    * cannot leave conditions to its builders, which may run the previous release.
    */
   public Batch readyFor(Formats formats) {
-    if (formats.hasLog(Formats.SIXTH_LOG) || split == null || split.conditionalBytes() == 0) {
+    if (formats.hasLog(Formats.SEVENTH_LOG) || split == null || split.conditionalBytes() == 0) {
       return this;
     }
     return read(
@@ -329,10 +334,10 @@ public final class Batch {
 
   /** What each release does in its own way, none may do while two may run. */
   public @Nullable Refusal objectionUnder(Formats formats) {
-    if (formats.hasLog(Formats.SIXTH_LOG)) {
-      return null;
-    } else if (selectsByWords) {
+    if (selectsByWords && !formats.hasLog(Formats.SEVENTH_LOG)) {
       return Formats.needsThisRelease("a write that selects by words or a phrase");
+    } else if (formats.hasLog(Formats.SIXTH_LOG)) {
+      return null;
     } else if (!limits.equals(MatchLimits.NONE)) {
       return Formats.needsThisRelease("\"at_most\"");
     }

@@ -129,7 +129,8 @@ final class BatchReader {
       selectingLines += line.where() == null ? 0 : 1;
       requireAtMost(filterValues, MAX_FILTER_VALUES, "values in all its filters");
       requireAtMost(selectingLines, MAX_SELECTING_LINES, "of delete_where and patch_where");
-      otherBytes += LINE_BYTES + (long) FILTER_VALUE_BYTES * rule.valueCount();
+      int copies = rule.near() == null ? 1 : 3;
+      otherBytes += LINE_BYTES + (long) copies * FILTER_VALUE_BYTES * rule.valueCount();
       for (ExactFilter filter : rule.filters()) {
         otherBytes += LINE_BYTES;
         for (ExactValue value : filter.values()) {

@@ -1,6 +1,7 @@
 package tessera.store.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.List;
@@ -22,12 +23,14 @@ import tessera.index.search.request.ListingFilter;
  * How a line depends on what the listings hold when its turn comes.
  *
  * @param where selects its listings, if it names none
+ * @param near if that has words, the listings that it spares though a search by it finds them
  * @param precondition must hold for each of its listings
  * @param restored see {@link Operation.Dependent}, also for {@code forgets} and {@code atMost}
  * @param filters those that it remembers or forgets
  */
 public record DependentOperation(
     @Nullable ListingFilter where,
+    @Nullable ListingFilter near,
     @Nullable Precondition precondition,
     @Nullable Increments increments,
     byte @Nullable [] restored,
@@ -47,6 +50,9 @@ public record DependentOperation(
       }
       return new DependentOperation(
           where,
+          where != null && where.hasWords()
+              ? ListingFilter.parseNearMatches(requireNonNull(operation.where()), schema)
+              : null,
           precondition(operation, schema),
           operation.increments(),
           operation.restored(),

@@ -1,5 +1,6 @@
 package tessera.store.write;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import tessera.index.Refusal;
 import tessera.index.listing.RejectedLine;
 import tessera.store.id.SourceOffsets;
 import tessera.store.id.Token;
+import tessera.store.keys.Receipt;
 
 /** How one try of a batch ended. */
 public sealed interface WriteOutcome {
@@ -15,6 +17,7 @@ public sealed interface WriteOutcome {
    *
    * @param stale null unless an operation had a version
    * @param matched how many listings each line with a filter selected; null unless there is one
+   * @param spared how many near matches each of those spared; null unless one has words
    * @param rejected null unless invalid lines were to be skipped
    */
   record Saved(
@@ -22,6 +25,7 @@ public sealed interface WriteOutcome {
       List<String> missing,
       @Nullable List<String> stale,
       @Nullable List<Integer> matched,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> spared,
       @Nullable List<RejectedLine> rejected)
       implements WriteOutcome {
     public Saved(
@@ -29,7 +33,17 @@ public sealed interface WriteOutcome {
         List<String> missing,
         @Nullable List<String> stale,
         @Nullable List<Integer> matched) {
-      this(token, missing, stale, matched, null);
+      this(token, missing, stale, matched, null, null);
+    }
+
+    public static Saved of(Token token, Receipt receipt) {
+      return new Saved(
+          token,
+          receipt.missing(),
+          receipt.stale(),
+          receipt.matched(),
+          receipt.spared(),
+          receipt.rejected());
     }
 
     public Saved(Token token, List<String> missing) {

@@ -49,6 +49,7 @@ final class Contents {
     compareList(commit, "missing", due.missing(), Promise.MISSING);
     compareList(commit, "stale", due.stale(), Promise.STALE);
     compareList(commit, "matched", due.matched(), Promise.MATCHED);
+    compareList(commit, "spared", due.spared(), Promise.MATCHED);
   }
 
   /** An answer has no such member just when none is due. */

@@ -12,7 +12,7 @@ public enum Promise {
   MISSING,
   /** {@code stale} names just the operations that were newer in no field, in line order. */
   STALE,
-  /** {@code matched} counts just the listings that each filter selected. */
+  /** {@code matched} and {@code spared} count just what each filter selected, and nearly did. */
   MATCHED,
   /** A batch is refused for an {@code if} or a sum just when the state at its turn refuses it. */
   PRECONDITION,

@@ -32,6 +32,18 @@ record Filters(Schema schema, boolean isOfWrite, boolean isNegated) {
     return new Filters(schema, isOfWrite, !isNegated);
   }
 
+  static boolean hasWords(JsonNode filter) {
+    return filter
+        .propertyStream()
+        .anyMatch(
+            entry ->
+                switch (entry.getKey()) {
+                  case "$and", "$or" -> entry.getValue().valueStream().anyMatch(Filters::hasWords);
+                  case "$not" -> hasWords(entry.getValue());
+                  default -> entry.getValue().has("words") || entry.getValue().has("phrase");
+                });
+  }
+
   /** Holds if every entry does. */
   Predicate<Item> of(JsonNode filter) {
     return all(filter.propertyStream().map(entry -> entry(entry.getKey(), entry.getValue())));
@@ -93,16 +105,15 @@ record Filters(Schema schema, boolean isOfWrite, boolean isNegated) {
                   : !values(item, name).isEmpty());
     }
     if (wanted.has("words") || wanted.has("phrase")) {
+      String text = wanted.values().iterator().next().stringValue();
+      if (isOfWrite && !isNegated) {
+        return new Phrases(schema).asTyped(field, text, wanted.has("phrase"));
+      }
       Presence least =
           isOfWrite != isNegated
               ? Presence.CERTAIN
               : isOfWrite ? Presence.GUESSED : Presence.LIKELY;
-      return new Phrases(schema)
-          .in(
-              List.of(field),
-              wanted.values().iterator().next().stringValue(),
-              wanted.has("phrase"),
-              least);
+      return new Phrases(schema).in(List.of(field), text, wanted.has("phrase"), least);
     }
     if (wanted.has("near")) {
       return item -> {

@@ -55,9 +55,13 @@ public final class Oracle {
    *
    * @param stale null unless an operation had a version
    * @param matched null unless one had a filter
+   * @param spared null unless a filter had words
    */
   public record Outcome(
-      List<String> missing, @Nullable List<String> stale, @Nullable List<Integer> matched) {}
+      List<String> missing,
+      @Nullable List<String> stale,
+      @Nullable List<Integer> matched,
+      @Nullable List<Integer> spared) {}
 
   /**
    * If it is {@code dependent}, the other components are those of its plain form.
@@ -289,6 +293,8 @@ public final class Oracle {
     private final List<String> missing = new ArrayList<>();
     private final List<String> stale = new ArrayList<>();
     private final List<Integer> matched = new ArrayList<>();
+    private final List<Integer> spared = new ArrayList<>();
+    private boolean selectsByWords;
     boolean isRefused;
 
     Application(Prepared batch, long floor, Consumer<String> beforeChanging) {
@@ -302,7 +308,11 @@ public final class Oracle {
     Outcome outcome() {
       boolean versioned =
           batch.lines.stream().anyMatch(line -> line.version().isPresent() || line.restore != null);
-      return new Outcome(missing, versioned ? stale : null, matched.isEmpty() ? null : matched);
+      return new Outcome(
+          missing,
+          versioned ? stale : null,
+          matched.isEmpty() ? null : matched,
+          selectsByWords ? spared : null);
     }
 
     private void run(Line line) {
@@ -340,6 +350,7 @@ public final class Oracle {
       JsonNode request = Json.object().set("filter", dependent.where().orElseThrow());
       List<Match> selected =
           selection(new Snapshot(seq), seq, request, Filters.ofWrite(schemaAt(seq))).matches();
+      spared.add(countNearMatches(request, selected));
       selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
       matched.add(selected.size());
       isRefused |= selected.size() > dependent.json().path("at_most").asLong(Long.MAX_VALUE);
@@ -349,6 +360,20 @@ public final class Oracle {
         line.version.ifPresent(
             version -> filters.remember(dependent.whereAndIf(), version, false, schemaAt(seq)));
       }
+    }
+
+    /** Those that a search finds, and the write has not selected. */
+    private int countNearMatches(JsonNode request, List<Match> selected) {
+      if (!Filters.hasWords(request.path("filter"))) {
+        return 0;
+      }
+      selectsByWords = true;
+      Set<String> ids = new HashSet<>();
+      selection(new Snapshot(seq), seq, request, new Filters(schemaAt(seq)))
+          .matches()
+          .forEach(match -> ids.add(match.item().id()));
+      selected.forEach(match -> ids.remove(match.item().id()));
+      return ids.size();
     }
 
     /** After a put that was newer, deletes its listing if a still newer filter selected it. */

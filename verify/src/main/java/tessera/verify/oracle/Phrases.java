@@ -17,6 +17,7 @@ import tessera.index.text.ParsedQuery;
 import tessera.index.text.PhraseMatcher;
 import tessera.index.text.Presence;
 import tessera.index.text.TextPattern;
+import tessera.index.text.TypedWords;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -72,6 +73,14 @@ record Phrases(Schema schema) {
     return item ->
         hasWords(item, fields, query)
             && (least != Presence.CERTAIN || words.areIn(values(item, fields, html)));
+  }
+
+  /** What a write selects. TypedWordsTest holds the product's rule to an independent one. */
+  Predicate<Item> asTyped(Field field, String text, boolean isPhrase) {
+    ParsedQuery query = analysisOf(List.of(field)).parseEveryWord(shown(text));
+    TypedWords typed = new TypedWords(text, isPhrase, field.language());
+    return item ->
+        hasWords(item, List.of(field), query) && typed.areIn(texts(item, field).toList());
   }
 
   private static TextPattern guessed(String text, boolean isPhrase, Analysis analysis) {

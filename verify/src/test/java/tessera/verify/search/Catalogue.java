@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -131,19 +132,20 @@ final class Catalogue implements AutoCloseable {
     apply(operations.map(operation -> operation + "\n").collect(joining()).getBytes(UTF_8));
   }
 
-  /** Writes a valid batch, which must get the oracle's answer. */
-  void apply(byte[] ndjson) {
+  /** Writes a valid batch, which must get the oracle's answer. Empty if that is a refusal. */
+  Optional<WriteOutcome.Saved> apply(byte[] ndjson) {
     Schema schema = oracle.schemaAt(oracle.seq());
     Batch batch = Batch.parse(ndjson, null, schema);
     Oracle.Prepared prepared = oracle.prepare(ndjson);
     if (oracle.refuses(prepared)) {
       assertThat(((WriteOutcome.Refused) outcomeOf(done -> writer.submit(batch, done))).code())
           .isIn(Refusal.Code.PRECONDITION_FAILED, Refusal.Code.INVALID_REQUEST);
-      return;
+      return Optional.empty();
     }
     WriteOutcome.Saved saved = save(done -> writer.submit(batch, done));
-    assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched()))
+    assertThat(new Oracle.Outcome(saved.missing(), saved.stale(), saved.matched(), saved.spared()))
         .isEqualTo(oracle.apply(prepared, saved.token().seq()));
+    return Optional.of(saved);
   }
 
   void raiseFloor(long floor) {

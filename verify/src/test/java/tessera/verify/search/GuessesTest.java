@@ -15,6 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
 class GuessesTest extends ShopFixture {
   enum Has {
     YES,
+    /** Certain for a search, but not as it was typed, so a write spares it. */
+    RESPELT,
     /** A guess that a search for a phrase takes. */
     LIKELY,
     GUESS,
@@ -37,8 +39,8 @@ class GuessesTest extends ShopFixture {
       textBlock =
           """
           title | wallpaper     | Wall art, printed on paper | NO
-          title | wallpaper     | Wall papers                | YES
-          title | wall paper    | Wallpaper                  | YES
+          title | wallpaper     | Wall papers                | RESPELT
+          title | wall paper    | Wallpaper                  | RESPELT
           title | barstool      | Bar stool                  | GUESS
           title | barstool red  | Bar stools, red            | GUESS
           title | red bar stool | Red barstools              | GUESS
@@ -52,9 +54,9 @@ class GuessesTest extends ShopFixture {
           de    | sofa grau     | Ecksofas, grau             | GUESS
           de    | sofas grau    | Ecksofa in Grau            | NO
           title | backpack      | Zip at the back. Pack of 2 | NO
-          title | wifi router   | Wi-Fi router               | YES
+          title | wifi router   | Wi-Fi router               | RESPELT
           title | usb-c         | USB-A cable, up to 80 °C   | NO
-          title | usb-c         | USBC cable                 | YES
+          title | usb-c         | USBC cable                 | RESPELT
           title | t-shirt       | Shirt, T-shaped cufflinks  | NO
           title | model-s       | Model X                    | NO
           en    | used          | Easy to use                | NO
@@ -65,7 +67,7 @@ class GuessesTest extends ShopFixture {
           title | 1/2 inch      | 1½ inch                    | LIKELY
           title | 1/2 inch      | 1-½ inch                   | LIKELY
           title | size 10       | Size 10½                   | LIKELY
-          title | 1 1/2 inch    | 1½ inch                    | YES
+          title | 1 1/2 inch    | 1½ inch                    | RESPELT
           title | 500 W         | 1\u202f500 W               | LIKELY
           title | 500 W         | 1&nbsp;500 W               | LIKELY
           title | 500 W         | 1'500 W                    | LIKELY
@@ -73,10 +75,10 @@ class GuessesTest extends ShopFixture {
           title | 1 500 W       | 1\u00a0500 W               | YES
           title | 1’500 W       | 1’500 W                    | YES
           title | 128 GB        | iPhone 13 128 GB           | YES
-          de    | kopfhoerer    | Kopfhörer                  | YES
+          de    | kopfhoerer    | Kopfhörer                  | RESPELT
           title | 5 mm          | 2.5 mm, 5 pack             | NO
           title | 5 mm          | 2,5 mm, 5 pack             | NO
-          title | 5 mm bit      | 5mm bits                   | YES
+          title | 5 mm bit      | 5mm bits                   | RESPELT
           title | size 5        | size 5.5, 5 pairs          | NO
           title | 2 inch        | 1/2 inch, 2 pack           | NO
           title | 2 inch        | ½ inch, 2 pack             | NO
@@ -84,31 +86,31 @@ class GuessesTest extends ShopFixture {
           title | 1/2 inch      | 1-1/2 inch                 | GUESS
           title | iphone 7      | iPhone 7/8 case            | GUESS
           title | iphone 6      | iPhone 6s                  | GUESS
-          title | iphone        | iPhone13                   | YES
+          title | iphone        | iPhone13                   | RESPELT
           title | 4 paper       | A4 paper                   | GUESS
           title | t554          | WW90T554DAW                | GUESS
-          title | 9783161484100 | 978-3-16-148410-0          | YES
+          title | 9783161484100 | 978-3-16-148410-0          | RESPELT
           title | s24+ case     | S24 case, S24+ film        | NO
           title | s24 case      | S24+ case                  | GUESS
           title | c             | C++ primer                 | GUESS
           title | 6' cable      | 6" cable                   | NO
           title | 6" cable      | 6” cable                   | YES
-          title | 27 monitor    | 27" monitor                | YES
-          title | "Apollo 13"   | Apollo 13 poster           | YES
+          title | 27 monitor    | 27" monitor                | RESPELT
+          title | "Apollo 13"   | Apollo 13 poster           | RESPELT
           title | ソニー           | ソニーWH-1000XM5              | YES
           title | iPhone 15     | 手帳型カバーiPhone 15用           | YES
           title | ข้าว           | เสื้อสีขาว กระเป๋าด้านข้าง         | NO
           title | ข้าว           | ข้าวหอมมะลิ                  | YES
-          title | olive vierge  | Huile d'olive vierge       | YES
-          title | loreal paris  | L’Oréal Paris              | YES
-          title | adore         | J'adore                    | YES
+          title | olive vierge  | Huile d'olive vierge       | RESPELT
+          title | loreal paris  | L’Oréal Paris              | RESPELT
+          title | adore         | J'adore                    | RESPELT
           title | vitamine d    | Vitamine d'origine         | GUESS
-          title | men shoe      | Men's shoes                | YES
+          title | men shoe      | Men's shoes                | RESPELT
           title | i 🍕 you       | I 🍺 you 🍕                  | NO
           title | -2.50         | Lens -2.50                 | YES
-          title | -2.50         | Lens (−2,50)               | YES
+          title | -2.50         | Lens (−2,50)               | RESPELT
           title | –2.50         | SPH:－２.５０                  | YES
-          title | -2.50         | +1.00/-2.50                | YES
+          title | -2.50         | +1.00/-2.50                | RESPELT
           title | -2.50         | 度数-2.50                    | YES
           title | -2.50         | Lens +2.50                 | GUESS
           title | −2.50         | Lens ＋2.50                 | GUESS
@@ -121,14 +123,14 @@ class GuessesTest extends ShopFixture {
           title | -20           | 10°-20°                    | LIKELY
           title | -10°C         | Bag +10°C                  | GUESS
           title | -10°C         | From -10°C to +10°C        | YES
-          title | -5            | -10...-5                   | YES
+          title | -5            | -10...-5                   | RESPELT
           title | -.50          | Lens +.50                  | GUESS
           title | -1/2          | Offset +1/2                | GUESS
           title | -$5           | Voucher +$5                | GUESS
           title | +2.50         | Lens -2.50                 | GUESS
           title | +2.50         | Cable 2.50 m               | LIKELY
-          title | ±2.50         | Lens +/-2.50               | YES
-          title | 2.50          | Lens +2.50                 | YES
+          title | ±2.50         | Lens +/-2.50               | RESPELT
+          title | 2.50          | Lens +2.50                 | RESPELT
           title | 2.50          | Lens -2.50                 | LIKELY
           title | 2.50          | Lens ➖2.50                 | LIKELY
           title | 2.50          | Lens ˗2.50                 | LIKELY
@@ -150,51 +152,51 @@ class GuessesTest extends ShopFixture {
           title | sph-2.50      | SPH 2.50                   | LIKELY
           title | sph-2.50      | SPH-2.50                   | YES
           title | bis 10°C      | Schlafsack bis-10°C        | LIKELY
-          title | x-1234        | X 1234                     | YES
-          title | 2.5 m         | Pole 1.5-2.5 m             | YES
+          title | x-1234        | X 1234                     | RESPELT
+          title | 2.5 m         | Pole 1.5-2.5 m             | RESPELT
           title | -2.50         | Lens -02.50                | GUESS
           title | -02.50        | Lens -2.50                 | GUESS
           title | -2.50         | Lens -02.75                | NO
           title | table         | Shirt &lt;table&gt;        | LIKELY
           title | table         | Shirt <table border=0>     | LIKELY
           title | table         | Oak table &lt;table&gt;    | YES
-          title | xl            | Shirt &lt;XL&gt;           | YES
-          title | s             | Shirt <S>                  | YES
+          title | xl            | Shirt &lt;XL&gt;           | RESPELT
+          title | s             | Shirt <S>                  | RESPELT
           title | xl            | Shirt <XL> Tom &amp; Jerry | GUESS
           title | xl            | <p>Shirt <XL></p>          | GUESS
           title | xl            | Shirt <M> Tom &amp; Jerry  | NO
           title | lens -2.50    | Lens +2.50                 | GUESS
           title | sph-2.50      | SPH+2.50                   | GUESS
-          title | sph-2.50      | SPH -2.50                  | YES
+          title | sph-2.50      | SPH -2.50                  | RESPELT
           title | - 2.50        | Lens + 2.50                | GUESS
           title | 3+1           | Set 3-1                    | GUESS
-          title | 10-20         | Ages 10 – 20               | YES
-          title | x 1234        | X-1234                     | YES
+          title | 10-20         | Ages 10 – 20               | RESPELT
+          title | x 1234        | X-1234                     | RESPELT
           title | 2.50          | Lens •-2.50                | LIKELY
           title | 2.50          | Lens **-2.50**             | LIKELY
           title | -2.50         | レンズ『-2.50』                 | YES
-          title | 20            | 10%-20%                    | YES
+          title | 20            | 10%-20%                    | RESPELT
           title | 1/2           | Offset -½                  | LIKELY
-          title | -½            | Offset -1/2                | YES
+          title | -½            | Offset -1/2                | RESPELT
           title | >5kg          | Collar, dogs <5kg          | GUESS
           title | ≤ 10 kg       | Collar, dogs ≥ 10 kg       | GUESS
-          title | <5kg          | Collar, dogs &lt; 5 kg     | YES
+          title | <5kg          | Collar, dogs &lt; 5 kg     | RESPELT
           title | >5kg          | Food 5kg                   | LIKELY
           title | 3 years       | Toys > 3 years             | YES
           title | $50           | Gift card €50              | GUESS
           title | $50           | Envelopes, 50 pack         | LIKELY
-          title | €50           | Gutschein 50 €             | YES
-          title | 50€           | Gift card € 50             | YES
-          title | 50            | Gift card $50              | YES
+          title | €50           | Gutschein 50 €             | RESPELT
+          title | 50€           | Gift card € 50             | RESPELT
+          title | 50            | Gift card $50              | RESPELT
           title | 5%            | Bend 5°                    | GUESS
           title | 70%           | Cocoa 70 g                 | LIKELY
-          title | 70% cocoa     | 70 % cocoa                 | YES
+          title | 70% cocoa     | 70 % cocoa                 | RESPELT
           title | AB-           | Patch, blood type AB+      | LIKELY
           title | Rh+ patch     | Rh- patch                  | NO
           title | type AB-      | Patch (type AB-)           | YES
           title | A-            | Grade A                    | LIKELY
           title | 2.50-         | Lens 2.50+                 | LIKELY
-          title | Tee- und Kaffee | Tee und Kaffee             | YES
+          title | Tee- und Kaffee | Tee und Kaffee             | RESPELT
           title | 1/2"          | Valve G1 1/2"              | LIKELY
           title | 1/2"          | Valve Rp1 1/2"             | LIKELY
           title | 1/2           | Vanne 1"1/2                | LIKELY
@@ -202,20 +204,21 @@ class GuessesTest extends ShopFixture {
           title | 1/2"          | Valve 1 - 1/2"             | LIKELY
           title | 1/2"          | Valve 1 & 1/2"             | LIKELY
           title | 1/2"          | Valve - 1/2"               | YES
-          title | 1-½ inch      | 1 1/2 inch                 | YES
+          title | 1-½ inch      | 1 1/2 inch                 | RESPELT
           """)
   void aPhraseNeedsTheWordsThemselves(String field, String phrase, String text, Has has) {
     ObjectNode filter = filter(field, "phrase", phrase);
     ObjectNode listing = json("'id':'a'").put(field, text);
     assertWrites(filter, listing, has);
-    boolean shows = has == Has.YES || has == Has.LIKELY;
-    assertSearches(filter, shows, has == Has.YES);
+    boolean hides = has == Has.YES || has == Has.RESPELT;
+    boolean shows = hides || has == Has.LIKELY;
+    assertSearches(filter, shows, hides);
     if (!phrase.contains("\"")) {
       assertThat(isFoundBy('"' + phrase + '"')).isEqualTo(shows);
-      assertThat(isFoundBy("-\"" + phrase + '"')).isEqualTo(has != Has.YES);
+      assertThat(isFoundBy("-\"" + phrase + '"')).isEqualTo(!hides);
     }
     if (phrase.matches("\\p{L}\\S*")) {
-      assertThat(isFoundBy("-" + phrase)).isEqualTo(has != Has.YES);
+      assertThat(isFoundBy("-" + phrase)).isEqualTo(!hides);
     }
   }
 
@@ -229,27 +232,27 @@ class GuessesTest extends ShopFixture {
           title | for parts     | Parts for bikes            | YES
           de    | mit Deckel    | Topf ohne Deckel           | NO
           title | wallpaper     | Wall art, printed on paper | GUESS
-          title | red wallpaper | Wall paper, red            | YES
+          title | red wallpaper | Wall paper, red            | RESPELT
           title | fryer, air    | Air fryers                 | YES
-          title | red air fryer | Airfryer, red              | YES
+          title | red air fryer | Airfryer, red              | RESPELT
           title | cable usb-c   | USB-A cable, up to 80 °C   | GUESS
-          title | cable usb-c   | USB C cable                | YES
+          title | cable usb-c   | USB C cable                | RESPELT
           title | model-s       | Model X                    | GUESS
           title | t554          | WW90T554DAW                | GUESS
           title | 4             | A4 paper                   | GUESS
-          title | 2,50 m rope   | Rope, 2.5 metres           | YES
-          title | 30x40cm       | 30 cm * 40 cm              | YES
-          title | 55-inch tv    | TV, 55in                   | YES
-          title | 6' cable      | Cable, 6 ft                | YES
+          title | 2,50 m rope   | Rope, 2.5 metres           | RESPELT
+          title | 30x40cm       | 30 cm * 40 cm              | RESPELT
+          title | 55-inch tv    | TV, 55in                   | RESPELT
+          title | 6' cable      | Cable, 6 ft                | RESPELT
           title | 6' cable      | 6" cable                   | GUESS
-          title | case s24+     | S24 Plus case              | YES
+          title | case s24+     | S24 Plus case              | RESPELT
           title | 東京都           | 東京と京都                      | GUESS
           title | ケース カメラ       | 防水カメラケース                   | YES
-          en    | used          | Easy to use                | YES
+          en    | used          | Easy to use                | RESPELT
           de    | sand          | Kostenloser Versand        | GUESS
           de    | jacke         | Damenlederjacke            | GUESS
-          de    | Handtücher    | Handtuch                   | YES
-          de    | LED-Lampen    | LED-Lampe                  | YES
+          de    | Handtücher    | Handtuch                   | RESPELT
+          de    | LED-Lampen    | LED-Lampe                  | RESPELT
           de    | Hemd Größe M  | H&M Hemd Größe XL          | GUESS
           de    | Klasse A      | Klasse A+++                | GUESS
           en    | C             | C++ primer                 | GUESS
@@ -257,25 +260,25 @@ class GuessesTest extends ShopFixture {
           title | valve 1/2 inch | 1½ inch valve             | GUESS
           title | valve 1/2 inch | 2-1/2" valve              | GUESS
           title | valve 1/2"    | 2 1/2" valve               | GUESS
-          title | valve 1/2"    | ½ inch valve               | YES
-          title | valve 1/2 in  | 1/2" valve                 | YES
-          title | 1 inch        | 1" pipe, 2-1/2" long       | YES
+          title | valve 1/2"    | ½ inch valve               | RESPELT
+          title | valve 1/2 in  | 1/2" valve                 | RESPELT
+          title | 1 inch        | 1" pipe, 2-1/2" long       | RESPELT
           title | 30x40         | 30*40 1/2                  | GUESS
-          title | 2x3m          | 2m x 3m                    | YES
+          title | 2x3m          | 2m x 3m                    | RESPELT
           title | 500 watt      | 1\u00a0500 W               | GUESS
-          title | 1500 watt     | 1\u00a0500 W               | YES
+          title | 1500 watt     | 1\u00a0500 W               | RESPELT
           title | 1.5           | Kettle 1.500 W             | GUESS
           title | 1.5           | Kettle ca.1.500 W          | GUESS
           title | 1.5           | Kettle <b>1</b>.500 W      | GUESS
           title | 1.5           | Kettle １．５００ W             | GUESS
           title | 1.5           | Kettle 1.500,2.500 W       | GUESS
           title | 1.5 l         | 1.5 l kettle, 1.500 W      | YES
-          title | 1500          | Kettle 1.500W              | YES
+          title | 1500          | Kettle 1.500W              | RESPELT
           title | 1,25 kg       | Flour 1.250kg              | GUESS
           title | 1.500         | Kettle 1.5 l               | GUESS
-          title | 1500 watt     | Kettle 1.500 W             | YES
-          title | 1.500 watt    | Kettle 1.500 W             | YES
-          title | 0.5 kg        | Flour 0.500 kg             | YES
+          title | 1500 watt     | Kettle 1.500 W             | RESPELT
+          title | 1.500 watt    | Kettle 1.500 W             | RESPELT
+          title | 0.5 kg        | Flour 0.500 kg             | RESPELT
           title | A &amp; B pan | A &amp; B pan              | YES
           title | Men&#39;s hat | Men's hat                  | YES
           title | <b>red</b> pan | Pan, red                  | YES
@@ -287,37 +290,37 @@ class GuessesTest extends ShopFixture {
           title | lens ˗2.50    | +2.50 lens                 | GUESS
           title | lens ➖2.50    | +2.50 lens ➖               | GUESS
           title | lens 2.50     | -2.50 lens                 | GUESS
-          title | lens -2.5     | -2.50 lens                 | YES
-          title | lens -2.50    | -2,5 lens                  | YES
+          title | lens -2.5     | -2.50 lens                 | RESPELT
+          title | lens -2.50    | -2,5 lens                  | RESPELT
           title | lens -2.5     | +2.50 lens                 | GUESS
           title | lens 2.5      | -2.50 lens                 | GUESS
-          title | lens 2.5      | +2.50 lens                 | YES
+          title | lens 2.5      | +2.50 lens                 | RESPELT
           title | -1.00 +2.50   | +1.00 -2.50                | GUESS
           title | -1.00 +2.50   | +2.50 -1.00                | YES
-          title | -5 volt       | Regulator -5V              | YES
+          title | -5 volt       | Regulator -5V              | RESPELT
           title | -5 volt       | Regulator +5V              | GUESS
           title | -5 volt       | Regulator +5V, -5 °C       | GUESS
           title | -5"           | Offset +5 inch             | GUESS
           title | -12500        | Balance +12 500            | GUESS
           title | sph-2.50      | SPH+2.50                   | GUESS
-          title | socks - 2 pk  | 2 pack of socks            | YES
+          title | socks - 2 pk  | 2 pack of socks            | RESPELT
           title | 2.50          | SPH-2.50                   | GUESS
           title | lens 2.5      | Lens_-2.50                 | GUESS
           title | 2.50 sph      | SPH-2.50                   | GUESS
           title | sph 2.50      | SPH-2.50                   | GUESS
           title | lens sph-2.50 | SPH-2.50 lens              | YES
-          title | part x-1234   | X1234 part                 | YES
+          title | part x-1234   | X1234 part                 | RESPELT
           title | table shirt   | Shirt &lt;table&gt;        | GUESS
           title | shirt         | Shirt &lt;table&gt;        | YES
           title | >5kg collar   | Collar, dogs <5kg          | GUESS
           title | >5 kilograms  | Collar, dogs <5kg          | GUESS
-          title | >5kg collar   | Collar, dogs > 5 kg        | YES
+          title | >5kg collar   | Collar, dogs > 5 kg        | RESPELT
           title | $50 card      | Card €50                   | GUESS
           title | $2.5 card     | Card €2.50                 | GUESS
-          title | $2.5 card     | Card $2.50                 | YES
-          title | 1000 € card   | Card €1,000                | YES
+          title | $2.5 card     | Card $2.50                 | RESPELT
+          title | 1000 € card   | Card €1,000                | RESPELT
           title | 70% bar       | Bar 70 g                   | GUESS
-          title | 70% bar       | Bar, 70 % cocoa            | YES
+          title | 70% bar       | Bar, 70 % cocoa            | RESPELT
           title | AB- patch     | Patch AB+                  | GUESS
           title | AB- patch     | Patch AB-                  | YES
           title | 1/2 offset    | Offset -½                  | GUESS
@@ -327,7 +330,7 @@ class GuessesTest extends ShopFixture {
   void wordsTakeAGuessOnlyToShowOrSpare(String field, String words, String text, Has has) {
     ObjectNode filter = filter(field, "words", words);
     assertWrites(filter, json("'id':'a'").put(field, text), has);
-    assertSearches(filter, has != Has.NO, has == Has.YES);
+    assertSearches(filter, has != Has.NO, has == Has.YES || has == Has.RESPELT);
   }
 
   @ParameterizedTest
@@ -368,7 +371,7 @@ class GuessesTest extends ShopFixture {
     assertOfTitle("words", "ข้าว", "เสื้อสีขาว", version < 3 ? Has.GUESS : Has.NO);
     assertOfTitle("words", "มะลิ ข้าว", "ข้าวหอมมะลิ", Has.YES);
     assertOfTitle("phrase", "ソニー", "ソニーWH-1000XM5", Has.YES);
-    assertOfTitle("phrase", "olive vierge", "Huile d'olive vierge", Has.YES);
+    assertOfTitle("phrase", "olive vierge", "Huile d'olive vierge", Has.RESPELT);
     assertOfTitle("words", "for parts", "All original parts", Has.NO);
   }
 

@@ -77,7 +77,9 @@ class PhrasePropertiesTest extends ShopFixture {
     }
     String word = any(WORDS);
     catalogue.apply(Stream.of(Json.object().set("delete_where", phrase(word))));
-    assertThat(found(Json.object())).isEqualTo(where(text -> !NaivePhrases.has(text, word)));
+    assertThat(found(Json.object()))
+        .containsAll(where(text -> !NaivePhrases.has(text, word)))
+        .isEqualTo(where(text -> !NaiveTypedWords.has(text, word, false)));
   }
 
   @ParameterizedTest
@@ -105,7 +107,14 @@ class PhrasePropertiesTest extends ShopFixture {
       ObjectNode words = Json.object().set("title", Json.object().put("words", one + ", " + other));
       List<Integer> holders =
           where(text -> NaivePhrases.has(text, one) && NaivePhrases.has(text, other));
-      assertThat(patchedBy(words)).as("%s", words).isEqualTo(holders);
+      assertThat(patchedBy(words))
+          .as("%s", words)
+          .isSubsetOf(holders)
+          .isEqualTo(
+              where(
+                  text ->
+                      NaiveTypedWords.has(text, one, true)
+                          && NaiveTypedWords.has(text, other, true)));
       assertThat(patchedBy(Json.object().set("$not", words)))
           .as("not %s", words)
           .isNotEmpty()

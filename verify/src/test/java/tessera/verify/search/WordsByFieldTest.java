@@ -143,11 +143,14 @@ class WordsByFieldTest extends ShopFixture {
   }
 
   @Test
-  void aWriteSelectsAsASearchDoes() {
+  void aWriteSelectsByAPhraseAsItWasTyped() {
     catalogue.apply(
         Stream.of(
             json("'put':{'id':'d','title':'a table lamp'}"),
             json("'delete_where':{'title':{'phrase':'table lamp'}}")));
+    assertThat(ids("")).containsExactly("a", "b", "c");
+
+    catalogue.apply(Stream.of(json("'delete_where':{'title':{'phrase':'table-lamp'}}")));
     assertThat(ids("")).containsExactly("b", "c");
   }
 

@@ -2,7 +2,8 @@ package tessera.index.search.request;
 
 /**
  * What becomes of a listing for which a condition holds. A guess at its words may show it or spare
- * it, but never hides or changes it. See journal/guesses.md.
+ * it, but never hides it, and only the words as they were typed change it. See journal/guesses.md
+ * and journal/typed-words.md.
  */
 enum Effect {
   SHOWS,

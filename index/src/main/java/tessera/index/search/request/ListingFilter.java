@@ -2,6 +2,7 @@ package tessera.index.search.request;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,23 @@ public final class ListingFilter {
         new Filter(List.of(), FilterReader.read(given, schema, Effect.CHANGES), List.of());
     return new ListingFilter(
         Query.of(filter, schema), EmptyFilters.of(given, schema) == EmptyFilters.SELECTS_ALL);
+  }
+
+  /**
+   * Of the listings that a search with this filter finds, those that a write by it spares, because
+   * it is not certain of their words.
+   */
+  public static ListingFilter parseNearMatches(byte[] json, Schema schema) {
+    JsonNode given = Json.read(json);
+    List<Condition> certain =
+        FilterReader.read(given, schema, Effect.CHANGES).stream()
+            .map(FilterReader.Entry::condition)
+            .toList();
+    List<FilterReader.Entry> entries = new ArrayList<>(FilterReader.read(given, schema));
+    entries.add(
+        new FilterReader.Entry(
+            Integer.MAX_VALUE, "$not", new Condition.Not(new Condition.All(certain))));
+    return new ListingFilter(Query.of(new Filter(List.of(), entries, List.of()), schema), false);
   }
 
   /** The conditions of a query that has no words. */

@@ -97,7 +97,8 @@ final class TextConditions {
           isPhrase
               ? TextPattern.ofGuessedPhrase(text, analysis)
               : TextPattern.ofGuessedWords(text, analysis);
-      case HIDES, CHANGES ->
+      case CHANGES -> TextPattern.ofTyped(text, isPhrase, analysis);
+      case HIDES ->
           isPhrase
               ? TextPattern.ofPhrase(text, Presence.CERTAIN, analysis.version())
               : TextPattern.ofCertainWords(text, analysis);

@@ -85,7 +85,7 @@ final class BulkDraft {
     for (StoredSegment segment : base.allSegments()) {
       outdated.put(segment.id(), new BitSet());
     }
-    int[] unmatched = new int[targets.selectingLines()];
+    int[] unmatched = new int[targets.selection().filterCount()];
     for (long place : FilterSelection.placesOf(ids, base.segments())) {
       docsOf(outdated, base.segments().get(segmentOf(place)).id()).set(docOf(place));
       targets.forEachMatch(place, filter -> unmatched[filter]--);

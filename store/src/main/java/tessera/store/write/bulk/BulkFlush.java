@@ -60,7 +60,8 @@ public final class BulkFlush {
    * What one job made of its share.
    *
    * @param prebuiltDocs those of the {@link PrebuiltSegment} that it keeps
-   * @param matched for each line with a filter, what it adds to the count
+   * @param matched for each {@linkplain FilterSelection#filterCount filter}, what it adds to the
+   *     count
    * @param missing by line, the ids that the answer lists
    */
   record Made(
@@ -235,8 +236,14 @@ public final class BulkFlush {
       Arrays.setAll(matched, line -> matched[line] + share.matched[line]);
     }
     boolean hasVersions = batch.lines.stream().anyMatch(Batch.Line::hasVersions);
+    List<Integer> counts = IntStream.of(matched).boxed().toList();
+    int lines = (int) batch.lines.stream().filter(line -> line.where() != null).count();
     return new Verdict.Accepted(
-        listed(missing), listed(stale), hasVersions, IntStream.of(matched).boxed().toList());
+        listed(missing),
+        listed(stale),
+        hasVersions,
+        counts.subList(0, lines),
+        counts.size() == lines ? null : counts.subList(lines, counts.size()));
   }
 
   private static List<Verdict.LineId> listed(SortedMap<Integer, String> idsByLine) {

@@ -92,7 +92,7 @@ final class BulkShare {
 
   final SortedMap<Integer, String> stale = new TreeMap<>();
 
-  /** For each line with a filter, how many of these listings it selected. */
+  /** For each {@linkplain FilterSelection#filterCount filter}, how many of these it selected. */
   final int[] matched;
 
   final DeleteCollector removals;
@@ -123,7 +123,7 @@ final class BulkShare {
     from = (int) ((long) targets.size() * index / count);
     to = (int) ((long) targets.size() * (index + 1) / count);
     maxRowBytes = Flush.MAX_BATCH_RESULT_BYTES / count;
-    matched = new int[targets.selectingLines()];
+    matched = new int[targets.selection().filterCount()];
     removals = new DeleteCollector(base.segments());
     rowRemovals = new DeleteCollector(base.versions());
     patchings = new OverlayCollector(base.segments());
@@ -277,6 +277,8 @@ final class BulkShare {
         } else if (selects(++filter, where, target, now)) {
           count(target, filter);
           now = apply(line.of(target.id()), now, false);
+        } else if (spares(targets.selectingLines() + filter, line.near(), target, now)) {
+          count(target, targets.selectingLines() + filter);
         }
       }
       return now;
@@ -289,6 +291,11 @@ final class BulkShare {
       }
       work.test(Math.max(0, where.conditionCount() - FREE_CONDITIONS));
       return where.holdsFor(workOfNextLine().read(updater.listingOf(now)));
+    }
+
+    private boolean spares(
+        int filter, @Nullable ListingFilter near, Target target, ListingChange now) {
+      return near != null && selects(filter, near, target, now);
     }
 
     private WorkLimit workOfNextLine() {

@@ -19,7 +19,7 @@ import tessera.index.search.plan.DocFilter;
 import tessera.index.search.plan.Plan;
 import tessera.index.search.plan.Planner;
 import tessera.index.search.plan.Requirement;
-import tessera.index.search.request.Query;
+import tessera.index.search.request.ListingFilter;
 import tessera.index.segment.IdFinder;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
@@ -62,7 +62,10 @@ final class FilterSelection {
   private final SegmentCache caches;
   private final HeapPool.Account heap;
 
-  /** For each of those lines, the places that it selects, ascending. */
+  /**
+   * For each of those lines, the places that it selects, ascending. If any has words, their near
+   * matches follow, as the filters of as many more lines.
+   */
   private final long[][] places;
 
   private FilterSelection(Manifest base, Batch batch, SegmentCache caches, HeapPool.Account heap) {
@@ -72,7 +75,17 @@ final class FilterSelection {
     this.heap = heap;
     usesVersions = batch.lines.stream().anyMatch(Versioning::needsEntry);
     lines = batch.lines.stream().filter(line -> line.where() != null).toList();
-    places = new long[lines.size()][];
+    boolean hasWords = lines.stream().anyMatch(line -> line.near() != null);
+    places = new long[(hasWords ? 2 : 1) * lines.size()][];
+  }
+
+  /** How many filters it has: each line's, and then perhaps those of their near matches. */
+  int filterCount() {
+    return places.length;
+  }
+
+  private Batch.Line lineOf(int filter) {
+    return lines.get(filter % lines.size());
   }
 
   /** Puts the filters to every listing. */
@@ -139,6 +152,9 @@ final class FilterSelection {
    * The index cannot answer for a listing that a line has patched, so each later filter reads it.
    */
   private int weightOf(int line) {
+    if (line >= lines.size()) {
+      return 1;
+    }
     DependentOperation rule = Objects.requireNonNull(lines.get(line).rule());
     int weight = 1 + rule.conditionCount() / USUAL_CONDITIONS;
     if (lines.get(line).operation() instanceof Operation.Patch) {
@@ -291,16 +307,18 @@ final class FilterSelection {
       if (total > MAX_SELECTED) {
         throw TOO_LARGE.because(
             "line %d: the filters of a batch may select up to %d listings; narrow them"
-                .formatted(lines.get(line).operation().line(), MAX_SELECTED));
+                .formatted(lineOf(line).operation().line(), MAX_SELECTED));
       }
       cover(total, 0);
     }
 
     private @Nullable Plan plan(int line, int segment) {
       checkpoint.run();
-      Query query = Objects.requireNonNull(lines.get(line).where()).query();
-      return Planner.plan(
-          view, view.segments().get(segment), query, NO_WORDS, docs, checkpoint::run);
+      ListingFilter filter = line < lines.size() ? lineOf(line).where() : lineOf(line).near();
+      return filter == null
+          ? null
+          : Planner.plan(
+              view, view.segments().get(segment), filter.query(), NO_WORDS, docs, checkpoint::run);
     }
 
     private void take(int line, int segment, LongStream.Builder found) {

@@ -53,7 +53,7 @@ final class Targets {
   private final long[] unnamed;
 
   /** By index, a bit for each filter that has selected the listing when its turn came. */
-  private final int[] matches;
+  private final long[] matches;
 
   /** Those of the draft that these complete, if they do. */
   private @Nullable Targets drafted;
@@ -69,14 +69,14 @@ final class Targets {
     findNamed();
     long[] ofNamed = named.stream().mapToLong(each -> placeOf(each.original)).sorted().toArray();
     long[] places =
-        IntStream.range(0, selectingLines()).boxed().flatMapToLong(selection::of).toArray();
+        IntStream.range(0, selection.filterCount()).boxed().flatMapToLong(selection::of).toArray();
     Arrays.sort(places);
     unnamed =
         IntStream.range(0, places.length)
             .filter(i -> (i == 0 || places[i] != places[i - 1]) && !contains(ofNamed, places[i]))
             .mapToLong(i -> places[i])
             .toArray();
-    matches = new int[size()];
+    matches = new long[size()];
   }
 
   /** The batch's targets in a later state, but of the unnamed only these, which have changed. */
@@ -120,14 +120,14 @@ final class Targets {
 
   /** Jobs may call it at once, each for its own listings. */
   void noteMatch(Target target, int filter) {
-    matches[target.index] |= 1 << filter;
+    matches[target.index] |= 1L << filter;
   }
 
   /** Visits the filters that were noted for an unnamed listing. There are none for any other. */
   void forEachMatch(long place, IntConsumer visitor) {
     int index = Arrays.binarySearch(unnamed, place);
-    for (int bits = index < 0 ? 0 : matches[named.size() + index]; bits != 0; bits &= bits - 1) {
-      visitor.accept(Integer.numberOfTrailingZeros(bits));
+    for (long bits = index < 0 ? 0 : matches[named.size() + index]; bits != 0; bits &= bits - 1) {
+      visitor.accept(Long.numberOfTrailingZeros(bits));
     }
   }
 

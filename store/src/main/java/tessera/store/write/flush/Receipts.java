@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,12 +37,15 @@ public final class Receipts {
   }
 
   public static Receipt of(Batch batch, long seq, List<Accepted> shares) {
+    List<List<Integer>> spared =
+        shares.stream().map(Accepted::spared).filter(Objects::nonNull).toList();
     return new Receipt(
             batch.digest,
             seq,
             ids(shares, Accepted::missing),
             shares.stream().anyMatch(Accepted::hasVersions) ? ids(shares, Accepted::stale) : null,
-            batch.isBulk() ? matched(shares) : null)
+            batch.isBulk() ? sums(shares.stream().map(Accepted::matched).toList()) : null)
+        .sparing(spared.isEmpty() ? null : sums(spared))
         .rejecting(batch.rejected);
   }
 
@@ -53,9 +57,9 @@ public final class Receipts {
         .toList();
   }
 
-  private static List<Integer> matched(List<Accepted> shares) {
-    return IntStream.range(0, shares.getFirst().matched().size())
-        .mapToObj(line -> shares.stream().mapToInt(share -> share.matched().get(line)).sum())
+  private static List<Integer> sums(List<List<Integer>> shares) {
+    return IntStream.range(0, shares.getFirst().size())
+        .mapToObj(line -> shares.stream().mapToInt(share -> share.get(line)).sum())
         .toList();
   }
 }

@@ -82,8 +82,7 @@ final class CommitWaiters {
           "this write was applied at seq %d, and a recovery may since have given up any part of it. Read its listings, and send what they lack under a new key"
               .formatted(receipt.seq()));
     }
-    return new WriteOutcome.Saved(
-        token, receipt.missing(), receipt.stale(), receipt.matched(), receipt.rejected());
+    return WriteOutcome.Saved.of(token, receipt);
   }
 
   private void send(Waiter waiter, WriteOutcome outcome) {

@@ -131,12 +131,8 @@ public final class PendingAnswers {
 
   /** Its token names a committed state, which has all that the batch was judged on. */
   private WriteOutcome preview(Receipt receipt) {
-    return new WriteOutcome.Saved(
-        tail.committed().token(clusterId, tail.committed().seq()),
-        receipt.missing(),
-        receipt.stale(),
-        receipt.matched(),
-        receipt.rejected());
+    return WriteOutcome.Saved.of(
+        tail.committed().token(clusterId, tail.committed().seq()), receipt);
   }
 
   /** If no record has come to this position, logs one that changes nothing. */
