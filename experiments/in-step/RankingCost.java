@@ -87,7 +87,7 @@ public final class RankingCost {
       byte[] body = search.toString().getBytes(UTF_8);
       answer.clear();
       long start = cpu.getCurrentThreadCpuTime();
-      searcher.search(view, SearchRequest.parse(ranking.spellOut(SearchJson.read(body)), view), null, () -> {}, answer);
+      searcher.search(view, SearchRequest.parse(tessera.index.search.request.StoredSearches.spellOut(SearchJson.read(body), view.schema(), ranking), view), null, () -> {}, answer);
       if (n >= warm) {
         nanos.get(name).add(cpu.getCurrentThreadCpuTime() - start);
       }

@@ -45,6 +45,10 @@ public enum EntryKind {
     return member + "." + name;
   }
 
+  String nameIn(String key) {
+    return key.substring(key("").length());
+  }
+
   public boolean has(String key) {
     return key.startsWith(key(""));
   }
@@ -74,7 +78,7 @@ public enum EntryKind {
       entries.forEach(
           (key, json) -> {
             if (kind.has(key)) {
-              own.putRawValue(key.substring(kind.key("").length()), new RawValue(json));
+              own.putRawValue(kind.nameIn(key), new RawValue(json));
             }
           });
     }

@@ -3,16 +3,14 @@ package tessera.index.ranking;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.regex.Pattern;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import tessera.index.Json;
-import tessera.index.text.Plurals;
+import tessera.index.text.Analysis;
 import tessera.index.text.Tokens;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -27,17 +25,18 @@ final class Rules {
   private static final List<String> MEMBERS =
       List.of(WHOLE, PHRASE, "pinned", FILTER, "boosts", "candidates");
 
-  private static final int MAX_WORDS = 10;
+  /** Each character of a script without spaces is a word here. */
+  private static final int MAX_WORDS = 100;
 
   /** Rules are found on an event loop, before a long query is known to be heavy. */
   private static final int READ_CHARS = 1_000;
 
-  private static final Pattern RULED_OUT = Pattern.compile("(?<!\\S)-(\"[^\"]*+\"|\\p{L}\\S*+)");
-
   private final NavigableMap<String, JsonNode> byName;
   private final Map<List<String>, List<String>> ofWhole = new HashMap<>();
   private final Map<List<String>, List<String>> ofPhrase = new HashMap<>();
-  private int longestPhrase;
+
+  /** The length of the longest phrase, by its first word. */
+  private final Map<String, Integer> longestFrom = new HashMap<>();
 
   Rules(NavigableMap<String, JsonNode> byName) {
     this.byName = byName;
@@ -48,7 +47,7 @@ final class Rules {
           }
           for (List<String> words : triggers(rule, PHRASE)) {
             ofPhrase.computeIfAbsent(words, _ -> new ArrayList<>()).add(name);
-            longestPhrase = Math.max(longestPhrase, words.size());
+            longestFrom.merge(words.getFirst(), words.size(), Math::max);
           }
         });
   }
@@ -67,33 +66,38 @@ final class Rules {
     return search.setAll(rule.asObject()).remove(List.of(WHOLE, PHRASE));
   }
 
-  /** Those that a query sets off, in order of their names. */
-  List<JsonNode> setOffBy(String q) {
-    String read = q.substring(0, Math.min(q.length(), READ_CHARS));
-    List<String> words =
-        wordsOf(read.contains("-") ? RULED_OUT.matcher(read).replaceAll("") : read);
-    NavigableSet<String> names = new TreeSet<>(ofWhole.getOrDefault(words, List.of()));
+  /** Those that a query's words set off, by their names. */
+  NavigableMap<String, JsonNode> setOffBy(String text) {
+    List<String> words = wordsOf(text.substring(0, Math.min(text.length(), READ_CHARS)));
+    if (text.length() > READ_CHARS && !words.isEmpty()) {
+      // It may be cut short, and a rule for just the words before it must not apply either.
+      words.set(words.size() - 1, "");
+    }
+    NavigableMap<String, JsonNode> found = new TreeMap<>();
+    Consumer<String> add = name -> found.put(name, byName.get(name));
+    ofWhole.getOrDefault(words, List.of()).forEach(add);
     for (int from = 0; from < words.size(); from++) {
-      for (int to = from + 1; to <= Math.min(words.size(), from + longestPhrase); to++) {
-        names.addAll(ofPhrase.getOrDefault(words.subList(from, to), List.of()));
+      int end = Math.min(words.size(), from + longestFrom.getOrDefault(words.get(from), 0));
+      for (int to = from + 1; to <= end; to++) {
+        ofPhrase.getOrDefault(words.subList(from, to), List.of()).forEach(add);
       }
     }
-    return names.stream().map(byName::get).toList();
+    return found;
   }
 
   /** Changes none of the search's values in place, since other searches may share them. */
-  static void addTo(ObjectNode search, Collection<JsonNode> rules, boolean isScored) {
-    ArrayNode filters = search.arrayNode();
-    for (JsonNode rule : rules) {
-      append(search, "pinned", rule.path("pinned"));
-      for (String member : isScored ? SCORING : List.<String>of()) {
-        append(search, member, rule.path(member));
-      }
-      if (rule.hasNonNull(FILTER)) {
-        filters.add(rule.get(FILTER));
-      }
-    }
-    search.set(Ranking.RULES, filters);
+  static void addTo(ObjectNode search, Map<String, JsonNode> rules, boolean isScored) {
+    ObjectNode filters = search.putObject(Ranking.RULES);
+    rules.forEach(
+        (name, rule) -> {
+          append(search, "pinned", rule.path("pinned"));
+          for (String member : isScored ? SCORING : List.<String>of()) {
+            append(search, member, rule.path(member));
+          }
+          if (rule.hasNonNull(FILTER)) {
+            filters.set(name, rule.get(FILTER));
+          }
+        });
   }
 
   /**
@@ -122,13 +126,14 @@ final class Rules {
       all.add(wordsOf(text.stringValue("")));
       if (all.getLast().isEmpty() || all.getLast().size() > MAX_WORDS) {
         throw INVALID_REQUEST.because(
-            "%s: must be a text of 1 to %d words, or a list of such".formatted(member, MAX_WORDS));
+            "%s: must be a text of 1 to %d words or characters of a script without spaces, or a list of such"
+                .formatted(member, MAX_WORDS));
       }
     }
     return all;
   }
 
   private static List<String> wordsOf(String text) {
-    return Tokens.of(text).stream().map(Plurals::fold).toList();
+    return Tokens.withSymbols(Analysis.wellFormed(text));
   }
 }

@@ -74,6 +74,11 @@ enum NumberSign {
                 Normalizer.normalize(fraction.group(), Normalizer.Form.NFKC).replace('⁄', '/'));
   }
 
+  /** Nothing if it may be a hyphen, a dash or an "and". */
+  String sureMark() {
+    return this == MINUS || this == PLUS || this == BOTH ? mark : "";
+  }
+
   /** That of one of a folded text's pieces. */
   static NumberSign of(String folded, List<TextPiece> pieces, int index) {
     TextPiece piece = pieces.get(index);

@@ -112,6 +112,19 @@ record Signs(NumberSign sign, String before, String after) {
     return after.isEmpty() ? NONE : new Signs(NumberSign.NONE, "", after);
   }
 
+  /** Its &lt; or &gt;, if it has one. */
+  List<String> comparison() {
+    return before.startsWith("<") || before.startsWith(">")
+        ? List.of(before.substring(0, 1))
+        : List.of();
+  }
+
+  /** Its other symbols, on whichever side they stand. */
+  List<String> unit() {
+    String unit = after.isEmpty() ? before.substring(comparison().size()) : after;
+    return unit.isEmpty() ? List.of() : List.of(unit);
+  }
+
   /** A text in which a word has these. */
   String around(String word) {
     return before + sign.mark + word + after;

@@ -55,20 +55,54 @@ public final class Tokens {
    */
   public static List<String> of(String shown) {
     List<String> words = new ArrayList<>();
-    String folded = Analysis.foldByNewestRules(shown);
-    List<Token> all =
-        ofFolded(folded.indexOf('#') < 0 ? folded : GAUGE.matcher(folded).replaceAll("$0,"));
+    List<Token> all = allOf(shown);
     for (int at = 0; at < all.size(); at++) {
       Token token = all.get(at);
-      if (token.seam().isFraction()) {
-        words.add(words.removeLast() + "/" + token.text());
-      } else if (followsWholeNumber(all, at)) {
-        words.add(words.removeLast() + "-" + token.text());
-      } else if (token.kind() != Kind.UNIT_MARK && token.kind() != Kind.SIGN) {
+      if (!extendsNumber(all, at, words)
+          && token.kind() != Kind.UNIT_MARK
+          && token.kind() != Kind.SIGN) {
         words.add(token.text());
       }
     }
     return words;
+  }
+
+  /**
+   * The same in the singular, and with all the symbols that change what they mean. Those of C++,
+   * H&amp;M and -2.50 are part of their word. Those of 65", 50% and &gt;5kg stand beside it.
+   */
+  public static List<String> withSymbols(String shown) {
+    List<String> words = new ArrayList<>();
+    List<Token> all = allOf(NumberSign.lowered(shown));
+    for (int at = 0; at < all.size(); at++) {
+      Token token = all.get(at);
+      Signs signs = token.signs();
+      if (token.kind() == Kind.SIGN) {
+        words.add(words.removeLast() + token.text());
+      } else if (token.seam() == Seam.BOND && token.isLetters() && all.get(at - 1).isLetters()) {
+        words.add(words.removeLast() + "&" + token.singular());
+      } else if (!extendsNumber(all, at, words)) {
+        words.addAll(signs.comparison());
+        words.add(signs.sign().sureMark() + token.singular());
+      }
+      words.addAll(signs.unit());
+    }
+    return words;
+  }
+
+  private static List<Token> allOf(String shown) {
+    String folded = Analysis.foldByNewestRules(shown);
+    return ofFolded(folded.indexOf('#') < 0 ? folded : GAUGE.matcher(folded).replaceAll("$0,"));
+  }
+
+  /** Adds a token to the last word if they are parts of a fraction or of a mixed number. */
+  private static boolean extendsNumber(List<Token> all, int at, List<String> words) {
+    boolean isFraction = all.get(at).seam().isFraction();
+    if (!isFraction && !followsWholeNumber(all, at)) {
+      return false;
+    }
+    words.add(words.removeLast() + (isFraction ? "/" : "-") + all.get(at).text());
+    return true;
   }
 
   /** Whether a token is the numerator of a mixed number. */

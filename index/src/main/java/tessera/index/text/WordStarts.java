@@ -1,41 +1,86 @@
 package tessera.index.text;
 
-import com.ibm.icu.lang.UCharacter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
- * What a shopper has typed to find one among some short values, such as brands. Each of its words
- * must start a word of the value, whatever their case and accents.
+ * What a shopper has typed to find one among some short values, such as brands. Each part of it
+ * between spaces is read as a search with {@code prefix} is, and a value as a listing's text is.
  */
-public record WordStarts(List<String> folded) {
+public record WordStarts(List<ParsedQuery> parts) {
+  private static final Analysis NEWEST = new Analysis(Analysis.VERSION, List.of());
+  private static final Pattern SPACES = Pattern.compile("(?U)\\s+");
+
   public static WordStarts of(String typed) {
     return new WordStarts(
-        WordSplitter.splitByIcu(fold(typed)).stream().map(TextPiece::text).distinct().toList());
+        SPACES
+            .splitAsStream(typed)
+            .distinct()
+            .map(part -> NEWEST.parse(part, true))
+            .filter(part -> !part.words().isEmpty())
+            .toList());
   }
 
   public boolean isEmpty() {
-    return folded.isEmpty();
+    return parts.isEmpty();
   }
 
   public boolean areIn(String value) {
-    String text = fold(value);
-    return folded.stream().allMatch(start -> startsAWord(start, text));
+    boolean isAscii = Folding.isAscii(value);
+    String folded = Analysis.foldByNewestRules(value) + (isAscii ? "" : NEWEST.foldQuery(value));
+    // An umlaut may be spelt out, so then only the first letter is sure to be there.
+    int sureLetters = isAscii ? 2 : 1;
+    if (!parts.stream().allMatch(part -> hasFirstLetters(part, sureLetters, folded))) {
+      return false;
+    }
+    List<String> own = new ArrayList<>();
+    // A keyword is shown as it is, so nothing in it is a tag.
+    NEWEST.indexWords(value.replace('<', ' '), null, word -> own.add(word.utf8ToString()));
+    return parts.stream().allMatch(part -> isIn(part, own));
   }
 
-  private static String fold(String text) {
-    return Analysis.foldByNewestRules(text).replace("'", "");
+  /** This rules most values out in far less time than their words take. */
+  private static boolean hasFirstLetters(ParsedQuery part, int count, String folded) {
+    String typed = part.words().getFirst().typed();
+    for (int at = 0; at < Math.min(count, typed.length()); at++) {
+      if (Character.isLetter(typed.charAt(at)) && folded.indexOf(typed.charAt(at)) < 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** A word of an unspaced script may start anywhere. */
-  private static boolean startsAWord(String start, String text) {
-    for (int at = text.indexOf(start); at >= 0; at = text.indexOf(start, at + 1)) {
-      if (at == 0
-          || !UCharacter.isLetterOrDigit(text.codePointBefore(at))
-          || WordSplitter.isUnspaced(text.codePointBefore(at))
-          || WordSplitter.isUnspaced(start.codePointAt(0))) {
+  private static boolean isIn(ParsedQuery part, List<String> own) {
+    List<QueryWord> words = part.words();
+    BitSet found = new BitSet();
+    for (int at = 0; at < words.size(); at++) {
+      found.set(at, own.contains(words.get(at).word()) || startsOne(words.get(at).typed(), own));
+    }
+    if (part.starts().stream().anyMatch(start -> startsOne(start, own))) {
+      found.set(words.size() - 1);
+    }
+    for (Alternative other : part.alternatives()) {
+      if (own.containsAll(other.words())) {
+        found.set(other.from(), other.to());
+      }
+    }
+    for (Alternative other : part.completions()) {
+      if (startsOne(other.words().getFirst(), own)) {
+        found.set(other.from(), other.to());
+      }
+    }
+    return found.cardinality() == words.size();
+  }
+
+  private static boolean startsOne(String start, List<String> words) {
+    for (String word : words) {
+      if (word.startsWith(start)) {
         return true;
       }
     }
-    return false;
+    return !Collections.disjoint(words, Plurals.hiddenCompletions(start));
   }
 }

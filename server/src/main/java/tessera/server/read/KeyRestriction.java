@@ -14,6 +14,7 @@ import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.index.search.request.Scopes;
 import tessera.index.search.request.ScoreFormula;
+import tessera.index.search.request.SuggestedQueries;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -81,6 +82,9 @@ final class KeyRestriction {
       // Every order, score and cursor tells of it.
       restriction.requireVisible(schema.rank().name());
       restriction.checkMembers(members);
+      if (members.hasNonNull("suggest")) {
+        fields.forEach(members.putArray(SuggestedQueries.KEY_FIELDS)::add);
+      }
       if (!members.hasNonNull("fields")) {
         fields.stream()
             .filter(name -> schema.vectorFields().stream().noneMatch(it -> it.name().equals(name)))
@@ -112,7 +116,8 @@ final class KeyRestriction {
     switch (name) {
       case "q", "explain", "suggest" -> searched.forEach(this::requireVisible);
       case "in" -> checkEach(value, this::requireVisible);
-      case "scope", "filter", "exclude", "rules" -> checkFilter(value);
+      case "scope", "filter", "exclude" -> checkFilter(value);
+      case "rules" -> value.forEach(this::checkFilter);
       case "fields" -> checkEach(value, this::requireVisible);
       case "field", "distinct", "highlight", "boosts", "candidates", "spread" ->
           checkEach(value, this::checkFieldOrAttribute);

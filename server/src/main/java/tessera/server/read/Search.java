@@ -1,7 +1,8 @@
 package tessera.server.read;
 
 import org.jspecify.annotations.Nullable;
-import tessera.index.ranking.Ranking;
+import tessera.index.search.request.StoredSearches;
+import tessera.index.segment.IndexView;
 import tessera.server.http.Arguments;
 import tools.jackson.databind.JsonNode;
 
@@ -17,8 +18,8 @@ record Search(@Nullable Cursor cursor, boolean newest, boolean isProfiled, JsonN
 
   /** With what its stored preset and the rules add. */
   @SuppressWarnings("ReferenceEquality")
-  Search speltOut(Ranking ranking) {
-    JsonNode full = ranking.spellOut(members);
+  Search speltOut(IndexView view) {
+    JsonNode full = StoredSearches.spellOut(members, view.schema(), view.ranking());
     return full == members ? this : new Search(cursor, newest, isProfiled, full);
   }
 }

@@ -661,7 +661,9 @@ public final class Oracle {
 
   private Pages pages(Snapshot listings, long began, JsonNode request) {
     JsonNode stored = Objects.requireNonNull(rankingsBySeq.floorEntry(listings.at)).getValue();
-    Search search = prepareSearch(listings, began, StoredRankings.apply(stored, request));
+    Search search =
+        prepareSearch(
+            listings, began, StoredRankings.apply(stored, request, schemaAt(listings.at)));
     return search.pages(search.selection().matches());
   }
 

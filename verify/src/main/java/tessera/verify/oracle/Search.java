@@ -2,6 +2,8 @@ package tessera.verify.oracle;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static tessera.verify.oracle.StoredRankings.OWN_FILTER;
+import static tessera.verify.oracle.StoredRankings.RULE_FILTERS;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -162,10 +164,17 @@ record Search(
   }
 
   private void addEntries(String member, boolean holding, Item item, ArrayNode names) {
-    for (Map.Entry<String, JsonNode> entry : request.path(member).properties()) {
+    boolean isRuled = member.equals("filter") && request.has(OWN_FILTER);
+    for (Map.Entry<String, JsonNode> entry :
+        request.path(isRuled ? OWN_FILTER : member).properties()) {
       if (new Filters(schema, false, holding).entry(entry.getKey(), entry.getValue()).test(item)
           == holding) {
         names.add(entry.getKey());
+      }
+    }
+    for (Map.Entry<String, JsonNode> rule : request.path(RULE_FILTERS).properties()) {
+      if (isRuled && !new Filters(schema).of(rule.getValue()).test(item)) {
+        names.add("$rules." + rule.getKey());
       }
     }
     new Phrases(schema)

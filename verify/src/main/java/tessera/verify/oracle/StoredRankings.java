@@ -3,9 +3,10 @@ package tessera.verify.oracle;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import tessera.index.text.Plurals;
+import tessera.index.schema.Schema;
 import tessera.index.text.Tokens;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -15,17 +16,20 @@ final class StoredRankings {
   /** Under this member a search is given the models. */
   static final String MODELS = "$models";
 
-  /** Under these, its own filter and the rules' filters, all of which {@code filter} has too. */
+  /** Under these, its own filter and the rules' by name, all of which {@code filter} has too. */
   static final String OWN_FILTER = "$filter";
 
   static final String RULE_FILTERS = "$rules";
+
+  /** Under this one, the stored rules, unless it skips them. */
+  static final String STORED_RULES = "$stored rules";
 
   private static final List<String> OF_RELEVANCE =
       List.of("score", "scores", "window", "weights", "boosts", "candidates");
 
   private StoredRankings() {}
 
-  static JsonNode apply(JsonNode stored, JsonNode sent) {
+  static JsonNode apply(JsonNode stored, JsonNode sent, Schema schema) {
     if (stored.isEmpty()) {
       return sent;
     }
@@ -40,16 +44,19 @@ final class StoredRankings {
       preset.path("params").forEachEntry(search.withObjectProperty("params")::putIfAbsent);
     }
     if (search.path("rules").asBoolean(true)) {
-      List<String> words = wordsOf(search.path("q").asString(""));
-      stored
-          .path("rules")
-          .propertyStream()
-          .sorted(Map.Entry.comparingByKey())
-          .map(Map.Entry::getValue)
-          .filter(rule -> isSetOff(rule, words))
-          .forEach(rule -> add(rule, search));
+      search.set(STORED_RULES, stored.path("rules"));
+      setOffBy(search, schema).forEach((name, rule) -> add(name, rule, search));
     }
     return search.set(MODELS, stored.path("models"));
+  }
+
+  /** Those of a search's {@link #STORED_RULES}, by name. */
+  static NavigableMap<String, JsonNode> setOffBy(JsonNode search, Schema schema) {
+    List<String> words = wordsOf(new Phrases(schema).read(search).words());
+    NavigableMap<String, JsonNode> rules = new TreeMap<>();
+    search.path(STORED_RULES).forEachEntry(rules::put);
+    rules.values().removeIf(rule -> !isSetOff(rule, words));
+    return rules;
   }
 
   private static boolean isSetOff(JsonNode rule, List<String> words) {
@@ -61,12 +68,11 @@ final class StoredRankings {
     return Json.values(rule.path(member)).stream().map(text -> wordsOf(text.stringValue()));
   }
 
-  private static List<String> wordsOf(String q) {
-    String wanted = q.replaceAll("(^|\\s)-(\"[^\"]*\"|\\p{L}\\S*)", "$1");
-    return Tokens.of(wanted).stream().map(Plurals::fold).toList();
+  private static List<String> wordsOf(String text) {
+    return Tokens.withSymbols(text.replaceAll("\\p{Cs}", " "));
   }
 
-  private static void add(JsonNode rule, ObjectNode search) {
+  private static void add(String name, JsonNode rule, ObjectNode search) {
     boolean isScored = Scoring.isAskedFor(Search.speltOut(search));
     for (String list : isScored ? List.of("pinned", "boosts", "candidates") : List.of("pinned")) {
       rule.path(list)
@@ -76,7 +82,7 @@ final class StoredRankings {
     }
     if (rule.has("filter")) {
       search.putIfAbsent(OWN_FILTER, search.withObjectProperty("filter").deepCopy());
-      search.withArrayProperty(RULE_FILTERS).add(rule.get("filter"));
+      search.withObjectProperty(RULE_FILTERS).set(name, rule.get("filter"));
       search.withObjectProperty("filter").withArrayProperty("$and").add(rule.get("filter"));
     }
   }

@@ -82,12 +82,20 @@ record Suggestions(
   }
 
   private boolean finds(String suggestion, Item hit) {
-    ObjectNode search = request.deepCopy().asObject().retain("in", "preset", "synonyms");
+    ObjectNode search =
+        request
+            .deepCopy()
+            .asObject()
+            .retain("in", "preset", "synonyms", StoredRankings.STORED_RULES);
     search
         .put("q", suggestion)
         .put(Wording.KEEPS_LINKS, true)
         .putObject("scope")
         .put("id", hit.id());
+    ArrayNode filters = search.putObject("filter").putArray("$and");
+    StoredRankings.setOffBy(search, schema).values().stream()
+        .filter(rule -> rule.has("filter"))
+        .forEach(rule -> filters.add(rule.get("filter")));
     return !matcher.apply(search).isEmpty();
   }
 

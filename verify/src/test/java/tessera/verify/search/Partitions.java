@@ -26,6 +26,7 @@ import tessera.index.search.Searcher;
 import tessera.index.search.gather.Gather;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.StoredSearches;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -103,7 +104,7 @@ final class Partitions {
   }
 
   Reader.Page search(JsonNode sent, byte @Nullable [] after, SearchContext context) {
-    JsonNode body = whole.ranking().spellOut(sent);
+    JsonNode body = StoredSearches.spellOut(sent, whole.schema(), whole.ranking());
     SearchRequest request = SearchRequest.parse(body, whole);
     SearchAfter place = after == null ? null : request.placeWithSynonyms(after, whole.synonyms());
     Gather<Optional<SearchAfter>> gather =

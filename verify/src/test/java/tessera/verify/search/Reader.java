@@ -19,6 +19,7 @@ import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.GetsRequest;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.StoredSearches;
 import tessera.index.segment.IndexView;
 import tessera.store.read.Snapshot;
 import tools.jackson.databind.JsonNode;
@@ -93,7 +94,7 @@ final class Reader {
   }
 
   static SearchRequest parse(JsonNode body, IndexView view) {
-    return SearchRequest.parse(view.ranking().spellOut(body), view);
+    return SearchRequest.parse(StoredSearches.spellOut(body, view.schema(), view.ranking()), view);
   }
 
   Optional<String> get(Snapshot snapshot, String id) {

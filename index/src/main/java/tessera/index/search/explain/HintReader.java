@@ -22,6 +22,8 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.ListingMatcher;
 import tessera.index.search.plan.Matches;
 import tessera.index.search.request.Query;
+import tessera.index.search.request.SearchRequest;
+import tessera.index.search.request.SuggestedQueries;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.ListingReader;
 import tessera.index.segment.Segment;
@@ -44,6 +46,7 @@ public final class HintReader {
 
   private final IndexView view;
   private final Query query;
+  private final SuggestedQueries suggested;
   private final DocBatch batch;
   private final Analysis analysis;
   private final QueryTerms sought;
@@ -55,9 +58,14 @@ public final class HintReader {
   private final StoredText stored = new StoredText();
 
   public HintReader(
-      IndexView view, Query query, QueryTerms sought, DocBatch batch, SearchContext context) {
+      IndexView view,
+      SearchRequest request,
+      QueryTerms sought,
+      DocBatch batch,
+      SearchContext context) {
     this.view = view;
-    this.query = query;
+    query = request.query;
+    suggested = request.suggestedQueries();
     this.batch = batch;
     this.sought = sought;
     this.context = context;
@@ -84,7 +92,7 @@ public final class HintReader {
     return hints;
   }
 
-  /** A hit suggests only what would find it with all its words. */
+  /** A hit suggests only what would find it with all its words, under the rules for those. */
   private void dropEndingsThatMiss(List<Hint> hints, List<Hit> hits) {
     Map<String, List<Integer>> bySuggestion =
         IntStream.range(0, hints.size())
@@ -100,8 +108,8 @@ public final class HintReader {
           context.check();
           IndexView own = viewOf(places.stream().map(hits::get).toList());
           Optional<MatchTiers> matches =
-              query
-                  .forAllOf(suggestion)
+              suggested
+                  .of(suggestion)
                   .map(all -> MatchTiers.of(own, all, null, OF_PLENTY, batch, context));
           for (int i : places) {
             if (matches.isEmpty() || !includes(matches.get(), hits.get(i))) {

@@ -33,6 +33,19 @@ public sealed interface Condition {
     return false;
   }
 
+  /** The fields whose values it looks at. */
+  default Stream<Field> fieldsRead() {
+    return switch (this) {
+      case All _, Any _, Not _ -> parts().stream().flatMap(Condition::fieldsRead);
+      case Text text -> text.fields.stream();
+      case Exists exists -> Stream.of(exists.field);
+      case Keywords keywords -> Stream.of(keywords.field);
+      case Ranges ranges -> Stream.of(ranges.field);
+      case Ids ids -> Stream.of(ids.field);
+      case Near near -> Stream.of(near.field);
+    };
+  }
+
   /** It holds if every part does, and so if there is none. */
   record All(List<Condition> parts) implements Condition {
     @Override

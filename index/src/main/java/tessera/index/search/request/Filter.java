@@ -68,7 +68,7 @@ final class Filter {
   }
 
   private static boolean isOfRule(Entry entry) {
-    return entry.name().equals(FilterReader.OF_RULE);
+    return entry.name().startsWith(FilterReader.OF_RULE);
   }
 
   /** With further entries of {@code filter}. */

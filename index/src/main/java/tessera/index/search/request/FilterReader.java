@@ -19,8 +19,8 @@ import tools.jackson.databind.JsonNode;
 final class FilterReader {
   static final String MUST_BE_AN_OBJECT = "must be an object that maps fields to values";
 
-  /** The name of an entry that a stored rule has added. */
-  static final String OF_RULE = "$rule";
+  /** An entry that a stored rule has added is named by this and the rule's name. */
+  static final String OF_RULE = "$rules.";
 
   private static final int MAX_VALUES = 10_000;
   private static final int MAX_CONDITIONS = 500;
@@ -71,12 +71,15 @@ final class FilterReader {
 
   /** An entry for each filter that {@link Ranking#RULES} lists. */
   static List<Entry> readOfRules(JsonNode rules, Schema schema) {
-    if (!rules.isArray()) {
+    if (!rules.isObject()) {
       var _ = RequestBody.flag(rules);
     }
     return rules
-        .valueStream()
-        .map(filter -> new Entry(Integer.MAX_VALUE, OF_RULE, readWhole(filter, schema)))
+        .propertyStream()
+        .map(
+            rule ->
+                new Entry(
+                    Integer.MAX_VALUE, OF_RULE + rule.getKey(), readWhole(rule.getValue(), schema)))
         .toList();
   }
 

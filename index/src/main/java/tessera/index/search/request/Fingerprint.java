@@ -47,15 +47,7 @@ final class Fingerprint {
 
   /** Those of the fields whose values a condition looks at. A value may fit one type alone. */
   void addTypesIn(Condition condition) {
-    switch (condition) {
-      case Condition.All _, Condition.Any _, Condition.Not _ ->
-          condition.parts().forEach(this::addTypesIn);
-      case Condition.Text text -> text.fields().forEach(this::addTypeOf);
-      case Condition.Exists exists -> addTypeOf(exists.field());
-      case Condition.Keywords keywords -> addTypeOf(keywords.field());
-      case Condition.Ranges ranges -> addTypeOf(ranges.field());
-      case Condition.Ids _, Condition.Near _ -> {}
-    }
+    condition.fieldsRead().forEach(this::addTypeOf);
   }
 
   void addConditions(List<Condition> conditions) {

@@ -23,11 +23,10 @@ import tessera.index.text.ParsedQuery;
 import tessera.index.text.Tokens;
 import tessera.index.text.WrittenWord;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Which listings match: all that a search and an export have in common. Immutable. */
 public final class Query {
-  private static final int MAX_TEXT_CHARS = 10_000;
+  static final int MAX_TEXT_CHARS = 10_000;
   private static final int EXCLUDED_KEYWORDS_PER_VALUE = 20;
 
   private final Schema schema;
@@ -56,14 +55,10 @@ public final class Query {
    */
   Query(RequestBody body, Schema schema, Slice part, boolean isId) {
     this.schema = schema;
-    String given = body.read("q", Query::readText).orElse("");
-    typed = Analysis.wellFormed(given);
-    searched = body.read("in", names -> readFields(names, schema)).orElse(schema.searched());
+    typed = Analysis.wellFormed(givenText(body));
+    searched = searchedBy(body, schema);
     matchOptions = MatchOptions.read(body);
-    operators =
-        matchOptions.shopper() && !isId && QueryOperators.mayBeIn(typed)
-            ? QueryOperators.read(typed, searched, schema)
-            : QueryOperators.none(matchOptions.shopper() ? typed : given);
+    operators = operatorsOf(body, searched, schema, isId);
     text = operators.words();
 
     parsed = searched.analysis.parse(text, matchOptions.prefix()).withWordForId();
@@ -126,6 +121,30 @@ public final class Query {
     return new Query(new Query(empty, schema, Slice.WHOLE), filter);
   }
 
+  /** The {@link #text} of a request's query, which takes less than to read all of it. */
+  static String textOf(RequestBody body, Schema schema) {
+    return operatorsOf(body, searchedBy(body, schema), schema, false).words();
+  }
+
+  private static QueryOperators operatorsOf(
+      RequestBody body, SearchedFields searched, Schema schema, boolean isId) {
+    if (!Preset.isShopper(body)) {
+      return QueryOperators.none(givenText(body));
+    }
+    String typed = Analysis.wellFormed(givenText(body));
+    return !isId && QueryOperators.mayBeIn(typed)
+        ? QueryOperators.read(typed, searched, schema)
+        : QueryOperators.none(typed);
+  }
+
+  private static String givenText(RequestBody body) {
+    return body.read("q", Query::readText).orElse("");
+  }
+
+  private static SearchedFields searchedBy(RequestBody body, Schema schema) {
+    return body.read("in", names -> readFields(names, schema)).orElse(schema.searched());
+  }
+
   static List<FilterReader.Entry> ofRules(RequestBody body, Schema schema) {
     return body.read(Ranking.RULES, rules -> FilterReader.readOfRules(rules, schema))
         .orElse(List.of());
@@ -174,23 +193,6 @@ public final class Query {
 
   public List<WrittenWord> writtenWords() {
     return WrittenWord.allIn(typed, Tokens::of);
-  }
-
-  /** One for every word of another text, finished and with no typo. Empty if that is too long. */
-  public Optional<Query> forAllOf(String other) {
-    ObjectNode members =
-        Json.MAPPER
-            .createObjectNode()
-            .put("q", other)
-            .put("synonyms", matchOptions.synonyms())
-            .put("preset", matchOptions.shopper() ? "shopper" : null);
-    if (!searched.areAll()) {
-      searched.fields.stream().map(Field::name).forEach(members.putArray("in")::add);
-    }
-    RequestBody body = new RequestBody(members, List.of("q", "in", "synonyms", "preset"));
-    return other.length() > MAX_TEXT_CHARS
-        ? Optional.empty()
-        : Optional.of(new Query(body, schema, Slice.WHOLE));
   }
 
   /** Without its operators. */

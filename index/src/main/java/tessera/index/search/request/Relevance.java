@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.index.Refusal;
-import tessera.index.ranking.Ranking;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
@@ -19,6 +18,10 @@ import tools.jackson.databind.JsonNode;
 /** How a search with {@code "sort": "relevance"} scores its best matches. Immutable. */
 public final class Relevance {
   static final String SORT = "relevance";
+
+  /** Those of a search that no other sort takes. */
+  static final List<String> MEMBERS =
+      List.of("window", "weights", "boosts", "candidates", "scores", ScoreFormula.MEMBER);
 
   private static final int DEFAULT_WINDOW = 100;
 
@@ -87,7 +90,7 @@ public final class Relevance {
     if (isAskedFor(body)) {
       return Optional.of(new Relevance(body, query, schema));
     }
-    for (String member : Ranking.SCORING_MEMBERS) {
+    for (String member : MEMBERS) {
       if (body.read(member, value -> value).isPresent()) {
         throw INVALID_REQUEST.because(member + ": needs \"sort\": \"relevance\"");
       }
@@ -182,11 +185,11 @@ public final class Relevance {
     return body.read("window", value -> RequestBody.integer(value, 1, MAX_WINDOW));
   }
 
-  private static boolean isAskedFor(RequestBody body) {
+  static boolean isAskedFor(RequestBody body) {
     return body.read("sort", Relevance::isNamedBy).orElse(false);
   }
 
-  private static boolean isNamedBy(JsonNode sort) {
+  static boolean isNamedBy(JsonNode sort) {
     JsonNode key = sort.isArray() && sort.size() == 1 ? sort.get(0) : sort;
     return key.isString() && key.stringValue().equals(SORT);
   }

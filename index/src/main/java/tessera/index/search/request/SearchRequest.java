@@ -41,7 +41,8 @@ public final class SearchRequest {
           "scores",
           ScoreFormula.MEMBER,
           ScoreFormula.PARAMS,
-          "rules",
+          Ranking.RULES,
+          SuggestedQueries.KEY_FIELDS,
           "spread",
           "pinned",
           "distinct",
@@ -198,15 +199,22 @@ public final class SearchRequest {
     return parse(body, schema, Ranking.NONE, false);
   }
 
-  /** The same for a search that may name a snapshot's models, after {@link Ranking#spellOut}. */
+  /**
+   * The same for a search that may name a snapshot's models, after {@link StoredSearches#spellOut}.
+   */
   public static SearchRequest parse(JsonNode body, IndexView view) {
     return parse(body, view.schema(), view.ranking(), false);
   }
 
   /** The same, given {@link #isId}. */
   public static SearchRequest parse(JsonNode body, Schema schema, Ranking ranking, boolean isId) {
+    return new SearchRequest(withDefaults(body, ranking), schema, isId);
+  }
+
+  /** A search's members, with those that its built-in preset and the others imply. */
+  static RequestBody withDefaults(JsonNode body, Ranking ranking) {
     RequestBody given = Preset.spellOut(new RequestBody(body, MEMBERS, ranking));
-    return new SearchRequest(ScoreFormula.spellOut(Similar.spellOut(given)), schema, isId);
+    return ScoreFormula.spellOut(Similar.spellOut(given));
   }
 
   /**
@@ -303,6 +311,10 @@ public final class SearchRequest {
     return sort.getLast() instanceof Order.BestMatch
         || distinct.isPresent()
         || composition.isPresent();
+  }
+
+  public SuggestedQueries suggestedQueries() {
+    return new SuggestedQueries(body, query, schema);
   }
 
   /** The field whose values {@code spread} counts. */

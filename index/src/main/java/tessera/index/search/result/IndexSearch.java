@@ -146,8 +146,7 @@ public final class IndexSearch implements Fetcher<Hit> {
   public List<Hint> hints(List<Hit> hits) {
     context.profile().enter(Stage.HIGHLIGHT);
     List<Hint> hints =
-        new HintReader(view, request.query, matches.queryTerms(), buffers.batch, context)
-            .read(hits);
+        new HintReader(view, request, matches.queryTerms(), buffers.batch, context).read(hits);
     context.profile().enter(Stage.WRITE);
     return hints;
   }
