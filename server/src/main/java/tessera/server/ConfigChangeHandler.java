@@ -7,6 +7,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Service;
@@ -44,6 +48,16 @@ final class ConfigChangeHandler {
           Optional.ofNullable(arguments.takeText("token")).map(Token::parse));
     }
   }
+
+  /** The largest model takes tens of MB while it is read, so files take turns. */
+  private final Executor modelReader =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("model-reader").daemon().factory());
 
   private final Service service;
   private final ConfigHandler configs;
@@ -125,7 +139,7 @@ final class ConfigChangeHandler {
     }
     byte[] file = exchange.body();
     var _ =
-        CompletableFuture.supplyAsync(() -> modelChange(name, file))
+        CompletableFuture.supplyAsync(() -> modelChange(name, file), modelReader)
             .thenAcceptAsync(
                 changes ->
                     submitIf(

@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tessera.index.Refusal;
 
 /**
@@ -58,6 +60,24 @@ public final class Formula {
   /** Each once. */
   public List<Input> inputs() {
     return inputs;
+  }
+
+  /** Whether it tells a missing value of one of its inputs from 0. */
+  public boolean seesMissing(int input) {
+    return seesMissing(root, input);
+  }
+
+  private static boolean seesMissing(Term term, int input) {
+    Predicate<Term> sees = part -> seesMissing(part, input);
+    return switch (term) {
+      case Constant _, Read _ -> false;
+      case Exists exists -> exists.input == input;
+      case Applied applied -> applied.operands.stream().anyMatch(sees);
+      case Choice choice ->
+          Stream.of(choice.condition, choice.then, choice.otherwise).anyMatch(sees);
+      case Prediction call ->
+          call.features.contains(new Read(input)) || call.features.stream().anyMatch(sees);
+    };
   }
 
   /**

@@ -31,7 +31,7 @@ public final class TreeModel {
   static final int MAX_DEPTH = 256;
   static final int MAX_NODES = 200_000;
 
-  private static final int MAX_TREES = 5_000;
+  static final int MAX_TREES = 5_000;
   private static final int MAX_FEATURES = 200;
 
   /** So many nodes cost a row about as much as adding one leaf does. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -27,7 +29,9 @@ class ModelFilesTest {
     "lightgbm-regressor.txt, 0",
     "xgboost-ranker.json, 1e-6",
     "xgboost-regressor.json, 2e-6",
-    "xgboost-classifier.json, 1e-6"
+    "xgboost-classifier.json, 1e-6",
+    "xgboost-dropout.json, 2e-6",
+    "xgboost-stopped.json, 2e-6"
   })
   void predictsAsItsLibraryDoes(String file, double tolerance) throws IOException {
     JsonNode recorded = Json.read(resource("predictions.json"));
@@ -62,6 +66,14 @@ class ModelFilesTest {
         "lightgbm-ranker.txt; left_child=-?\\d+; left_child=0; may have up to",
         "xgboost-ranker.json; split_type\":\\[0; split_type\":[1; categorical splits",
         "xgboost-ranker.json; num_class\":\"0; num_class\":\"3; only a model with one output",
+        "lightgbm-ranker.txt; shrinkage=; scale=; the member \"scale\" is not understood",
+        "lightgbm-ranker.txt; label_index=; offset=; the member \"offset\" is not understood",
+        "lightgbm-ranker.txt; version=v4; version=v5; only the versions",
+        "xgboost-ranker.json; tree_info; scales; the member \"learner.gradient_booster.model.scales",
+        "xgboost-ranker.json; boost_from_average; shift; the member \"learner.learner_model_param.shift",
+        "xgboost-ranker.json; parents; slopes; the member \"learner.gradient_booster.model.trees.slopes",
+        "xgboost-dropout.json; weight_drop\":\\[; weight_drop\":[1,; must be a whole file",
+        "xgboost-stopped.json; best_iteration\":\"; best_iteration\":\"9; must be a whole file",
         "xgboost-ranker.json; rank:ndcg; count:poisson; the objective"
       })
   void refusesWhatItWouldPredictOtherwise(String file, String from, String to, String message)
@@ -90,6 +102,29 @@ class ModelFilesTest {
       }
     }
     assertThat(refused).isBetween(1, 299);
+  }
+
+  /** Each is a start, and a piece that fills the rest of the largest body. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "tree|; Tree=|",
+        "tree|version=v4|num_tree_per_iteration=1|max_feature_idx=1|; Tree=0|leaf_value=1|",
+        "tree|version=v4|num_tree_per_iteration=1|max_feature_idx=1|Tree=0|leaf_value=; 1 1",
+        "tree|; x",
+        "{\"learner\":{\"objective\":{\"more\":[; [],",
+        "{\"learner\":{\"objective\":{\"name\":\"; x",
+        "{\"learner\":{\"gradient_booster\":{\"model\":{\"trees\":[; {},",
+        "{\"learner\":{\"gradient_booster\":{\"model\":{\"trees\":[{\"split_type\":[; 0,"
+      })
+  void aMalformedFileTakesLittleMemory(String start, String piece) {
+    String text = start + piece.repeat((32 << 20) / piece.length()) + "|end of trees|";
+    byte[] file = text.replace('|', '\n').getBytes(UTF_8);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    assertThatThrownBy(() -> ModelFiles.read(file)).isInstanceOf(Refusal.class);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(file.length);
   }
 
   @Test

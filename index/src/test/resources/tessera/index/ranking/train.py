@@ -1,6 +1,6 @@
 """Trains the models beside this file, and records what their libraries predict.
 
-Run it here, with numpy, lightgbm and xgboost. The files are of LightGBM 4.7.0 and XGBoost 3.4.2.
+Run it here, with numpy, scikit-learn, lightgbm and xgboost. The files are of LightGBM 4.7.0 and XGBoost 3.4.2.
 """
 import json
 
@@ -48,6 +48,14 @@ for name, objective, labels in [("ranker", "rank:ndcg", grades), ("regressor", "
     model = xgboost.train({"objective": objective, "max_depth": 4, "seed": 1}, data, 6)
     model.save_model(f"xgboost-{name}.json")
     trained[f"xgboost-{name}.json"] = lambda rows, model=model: model.predict(xgboost.DMatrix(rows), output_margin=True)
+# What the scikit-learn interface predicts once it has loaded the file. The second stops early, and has two trees a round.
+for name, options in [("dropout", {"n_estimators": 6, "rate_drop": 0.4}),
+                      ("stopped", {"n_estimators": 50, "early_stopping_rounds": 2, "num_parallel_tree": 2, "subsample": 0.7})]:
+    model = xgboost.XGBRegressor(max_depth=2, random_state=1, **options)
+    model.fit(x, worth, eval_set=[(x, (worth + worth.mean()) / 2)], verbose=False).save_model(f"xgboost-{name}.json")
+    model = xgboost.XGBRegressor()
+    model.load_model(f"xgboost-{name}.json")
+    trained[f"xgboost-{name}.json"] = lambda rows, model=model: model.predict(rows, output_margin=True)
 
 with open("predictions.json", "w") as out:
     json.dump({"rows": [[None if np.isnan(value) else value for value in row] for row in asked.tolist()],

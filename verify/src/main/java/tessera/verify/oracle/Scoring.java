@@ -116,8 +116,9 @@ final class Scoring {
   }
 
   private double doubleOf(String name, Item item) {
-    BigDecimal value = valueOf(schema.field(name).orElseThrow(), item);
-    return value == null ? Double.NaN : value.doubleValue();
+    Field field = schema.field(name).orElseThrow();
+    BigDecimal value = valueOf(field, item);
+    return value == null || item.cell(field) == null ? Double.NaN : value.doubleValue();
   }
 
   private @Nullable BigDecimal valueOf(Field field, Item item) {

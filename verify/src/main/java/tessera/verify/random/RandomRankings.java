@@ -22,7 +22,7 @@ public final class RandomRankings {
       List.of(
           ("# + #;# - #;# * #;# / #;(# + #) * #;-#;!#;# < #;# >= #;# == # || #;# != # && # <= #;"
                   + "#>#;log(2 + #);log10(#);exp(-#);sqrt(#);abs(#);floor(#);pow(#, #);min(#, #);"
-                  + "max(#,#);if(#, #, #);# + 2 * exists(price)")
+                  + "max(#,#);if(#, #, #);# + 2 * exists(price);# - exists(popularity)")
               .split(";", -1));
 
   private final RandomGenerator random;

@@ -67,6 +67,20 @@ class OwnRankingTest extends ShopFixture {
   }
 
   @Test
+  void anAbsentRankIsMissing() {
+    put("zero", "'title':'lamp','popularity':0");
+    put("later", "'title':'lamp'");
+    put("cleared", "'title':'lamp','popularity':0");
+    put("later", "'title':'lamp','popularity':0");
+    put("cleared", "'title':'lamp'");
+    catalogue.setRanking(json(CHEAP_MODEL));
+    for (String formula : List.of("models.cheap(popularity)", "exists(popularity)")) {
+      assertThat(ids("'q':'lamp','score':'%s'".formatted(formula)))
+          .containsExactly("later", "zero", "cleared", "lamp");
+    }
+  }
+
+  @Test
   void aBoostOfValuesBringsItsOwnCandidates() {
     String boost = CHAIRS + "'sort':'relevance','scores':true,'boosts':[{'field':'specs.size',";
     assertThat(ids(boost + "'values':{'M':900}}]")).doesNotContain("b");

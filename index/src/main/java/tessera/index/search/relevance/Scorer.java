@@ -9,6 +9,7 @@ import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.Also;
 import tessera.index.search.request.Query;
 import tessera.index.search.request.Relevance;
+import tessera.index.search.request.ScoreFormula;
 import tessera.index.search.request.Similar;
 import tessera.index.segment.IndexView;
 
@@ -38,7 +39,11 @@ public record Scorer(IndexView view, DocBatch batch, SearchContext context) {
     relevance.ramps.forEach(ramp -> parts.add(new RampBoost(ramp)));
     relevance.maps.forEach(map -> parts.add(new ValueBoost(map)));
     for (int i = 0; i < Scores.numberCount(relevance); i++) {
-      parts.add(new NumberPart(i, relevance.formula.orElseThrow().numbers.get(i)));
+      ScoreFormula.ListingNumber number = relevance.formula.orElseThrow().numbers.get(i);
+      parts.add(new NumberPart(i, number));
+      if (number.isSeenMissing() && number.field().equals(view.schema().rank())) {
+        parts.add(new AbsentRanks(i, view.schema(), context));
+      }
     }
     Similar.Found found = query.found();
     if (found != null && found.vector() != null) {

@@ -58,8 +58,9 @@ public final class ScoreFormula {
    * A field that the formula reads.
    *
    * @param around for a point, the value is the distance from its centre
+   * @param isSeenMissing whether the formula tells a missing value from 0
    */
-  public record ListingNumber(Field field, @Nullable Ring around) {
+  public record ListingNumber(Field field, @Nullable Ring around, boolean isSeenMissing) {
     /** The nearest double to what a column holds, with times in seconds and distances in km. */
     public double valueOf(long held) {
       if (around != null) {
@@ -155,7 +156,8 @@ public final class ScoreFormula {
       if (!field.type().isNumeric()) {
         throw RequestBody.badField(field.name(), "is not a number or a time; give it a boost");
       }
-      numbers.add(new ListingNumber(field, query.ringOf(field, List.of())));
+      boolean isSeenMissing = formula.seesMissing(formula.inputs().indexOf(input));
+      numbers.add(new ListingNumber(field, query.ringOf(field, List.of()), isSeenMissing));
       return new OfListing(numbers.size() - 1);
     }
     Source part = input.kind() == Formula.Input.Kind.BARE ? PARTS.get(input.name()) : null;
