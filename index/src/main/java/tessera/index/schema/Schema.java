@@ -35,7 +35,7 @@ public final class Schema {
              "created": {"type": "time"},
              "popularity": {"type": "number"}},
            "rank": "popularity",
-           "analysis": 6}
+           "analysis": 7}
           """);
 
   private final List<Field> fields;

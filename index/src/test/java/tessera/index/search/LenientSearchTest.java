@@ -124,7 +124,7 @@ class LenientSearchTest {
           """)
   void theOldestAnalysisAnswersAsItsReleaseDid(String q, String member, String titles) {
     Schema oldest =
-        Schema.parse(Schema.listings().toJson().replace("\"analysis\":6", "\"analysis\":1"));
+        Schema.parse(Schema.listings().toJson().replace("\"analysis\":7", "\"analysis\":1"));
 
     assertThat(hits(shop(oldest, TITLES, SYNONYMS), q, "'%s':true".formatted(member)))
         .isEqualTo(titles);

@@ -149,7 +149,7 @@ class SearcherTest {
 
   @Test
   void whatEarlierReleasesAnswerOtherwiseHasNotTheirFingerprint() {
-    Schema first = Schema.parse(SCHEMA.toJson().replace("\"analysis\":6", "\"analysis\":1"), 1);
+    Schema first = Schema.parse(SCHEMA.toJson().replace("\"analysis\":7", "\"analysis\":1"), 1);
     assertThat(first.analysis().isExtended()).isFalse();
     String most = "{\"q\":\"red mug\",\"match\":\"most\",\"filter\":{\"brand\":\"Acme\"}}";
     // Those of 7a438ea.
