@@ -111,6 +111,9 @@ public record BackupRepository(BackupStorage storage) {
   /**
    * A run that could not read the other descriptions has given its own too low a generation. So a
    * cluster has the greatest of its backups', and a greater one than its ancestors.
+   *
+   * <p>A follower and its source share their id and their seqs, but not the places in their logs.
+   * The backups of one snapshot stay in the order of their names, in which they were taken.
    */
   private static List<Entry> inOrder(List<Entry> entries) {
     Map<Long, Integer> generations = new HashMap<>();
@@ -133,7 +136,7 @@ public record BackupRepository(BackupStorage storage) {
                     each.backup.in(requireNonNull(generations.get(each.backup.clusterId())))))
         .sorted(
             Comparator.comparingInt((Entry each) -> each.backup.generation())
-                .thenComparing(each -> each.backup.image().at()))
+                .thenComparingLong(each -> each.backup.snapshot()))
         .toList();
   }
 

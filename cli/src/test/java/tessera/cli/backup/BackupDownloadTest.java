@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Reply;
 import tools.jackson.databind.node.ObjectNode;
@@ -153,6 +154,30 @@ class BackupDownloadTest {
   private void becomeRestoreOf(long seq, long newId) {
     source.clusterId = newId;
     source.ancestors = List.of(new BackupDescription.Inherited(7, seq));
+  }
+
+  /** A promoted follower has its source's id and seqs, and an epoch and a log of its own. */
+  @ParameterizedTest
+  @CsvSource({"3, 10", "1, 900"})
+  void aPromotedFollowersBackupsComeAfterItsSources(long epoch, long position) throws IOException {
+    take(epoch, position, 3, "kettle", 2);
+    take(1, 20, 4, "lamp", 2);
+    BackupDescription kept = take(1, 21, 5, "rug", 2);
+    BackupDescription last = take(1, 22, 6, "vase", 2);
+
+    assertThat(repository().backups()).containsExactly(kept, last);
+    assertThat(repository().find(null)).isEqualTo(last);
+    assertThatIOException()
+        .isThrownBy(() -> take(epoch, position + 1, 4, "lamp", 2))
+        .withMessageContaining("is only at 4");
+  }
+
+  @Test
+  void ofOneSnapshotInTwoLogsTheLastTakenIsTheNewest() throws IOException {
+    take(3, 10, 5, "kettle", ALL);
+    BackupDescription last = take(1, 4, 5, "kettle", ALL);
+
+    assertThat(repository().find(null)).isEqualTo(last);
   }
 
   @Test
