@@ -13,6 +13,7 @@ import tessera.sim.cluster.Cluster;
 import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
+import tessera.store.read.Snapshot;
 
 /** The groups that are cut from one partition pull its bytes across the link only once. */
 class SplitTest extends FollowerScenario {
@@ -31,6 +32,30 @@ class SplitTest extends FollowerScenario {
     writeFor(ofSeconds(6));
     assertLevel();
     assertThat(shareOfOthers(sent)).as("what others pull of the log").isLessThan(0.05);
+  }
+
+  @Test
+  void aJoinKnowsTheChangesFromBeforeASplit() {
+    Layout whole = Layout.of(2);
+    whole = whole.with(whole.limits().keepingChanges(1 << 20));
+    start(whole);
+    startFollower(whole.withPartitions(2));
+    saveBatch();
+    assertLevel();
+    long known = knownAfterSeq(cluster);
+    promote();
+
+    Cluster joined = cluster.newSecondFollower(whole);
+    joined.machines().forEach(Machine::start);
+    joined.awaitHealthy();
+
+    assertThat(knownAfterSeq(joined)).as("the seq after which changes are known").isEqualTo(known);
+  }
+
+  private static long knownAfterSeq(Cluster side) {
+    try (Snapshot snapshot = side.primary().store().snapshots().newest()) {
+      return snapshot.manifest().orElseThrow().changes().knownAfterSeq();
+    }
   }
 
   @Test

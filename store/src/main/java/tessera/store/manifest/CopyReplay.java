@@ -76,7 +76,10 @@ final class CopyReplay implements ReplayParts {
     for (int index = 0; index < copy.edits().size(); index++) {
       Edit edit = copy.edits().get(index);
       if (edit instanceof Edit.Adopt adopt) {
-        state = index == 0 ? replace(state, read(adopt, index)) : join(state, read(adopt, index));
+        state =
+            index == 0
+                ? replace(state, read(adopt, index))
+                : join(state, read(adopt, index), index);
         firstSeq = state.seq() + 1;
       } else {
         state = Replay.applyCopy(numberedFor(edit, state), record, edit, source, this);
@@ -157,11 +160,13 @@ final class CopyReplay implements ReplayParts {
             log.history(), before.log().following().copying(lineage, theirs.fence())));
   }
 
-  private static Manifest join(Manifest state, Manifest image) {
+  private Manifest join(Manifest state, Manifest image, int stream) {
+    // The primary's group of a source with partitions holds no listings, and knows of no changes.
+    boolean isFirstWithListings = stream == 1 && share.group().ordersWrites();
     return state.withListings(
         Stream.concat(state.segments().stream(), image.segments().stream()).toList(),
         Stream.concat(state.versions().stream(), image.versions().stream()).toList(),
-        state.changes().and(image.changes()));
+        isFirstWithListings ? image.changes() : state.changes().and(image.changes()));
   }
 
   /** A merge's late changes may be later than the image. */
