@@ -82,6 +82,7 @@ public final class Store implements AutoCloseable {
             new DataDirectory(disk, jobs),
             new DiskSpace(disk, tuning.logFileBytes()),
             tuning,
+            random,
             damage -> report(damage, onDamage));
     identity = new StoreIdentity(context, identityFile, current);
     kept =

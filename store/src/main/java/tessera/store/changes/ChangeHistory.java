@@ -10,6 +10,7 @@ import tessera.index.listing.Partitioner;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
 import tessera.store.id.GroupId;
+import tessera.store.part.Namesakes;
 
 /**
  * The changes that one state remembers.
@@ -24,7 +25,9 @@ public record ChangeHistory(List<IdRun> runs, long knownAfterSeq, GroupId share)
     runs =
         runs.isEmpty()
             ? List.of()
-            : runs.stream().sorted(Comparator.comparingLong(IdRun::lastSeq)).toList();
+            : Namesakes.toldApart(
+                runs.stream().sorted(Comparator.comparingLong(IdRun::lastSeq)).toList(),
+                (run, part) -> new IdRun(part, run.extent(), run.lastSeq()));
   }
 
   /** That of a state which remembers none up to its own seq. */

@@ -2,6 +2,7 @@ package tessera.store.context;
 
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import tessera.index.io.CorruptDataException;
 import tessera.store.config.Tuning;
 import tessera.store.env.DiskFullException;
@@ -19,6 +20,7 @@ public record StoreContext(
     DataDirectory directory,
     DiskSpace space,
     Tuning tuning,
+    RandomGenerator random,
     Consumer<CorruptDataException> onDamage) {
   /** Whether a job's failure is neither damage nor a full disk. */
   public static boolean isBug(Exception failure) {

@@ -3,6 +3,7 @@ package tessera.store.manifest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.store.changes.ChangeHistory;
+import tessera.store.part.Namesakes;
 import tessera.store.segment.StoredSegment;
 
 /**
@@ -25,8 +26,8 @@ public record IndexState(
       new IndexState(List.of(), List.of(), 0, ChangeHistory.startingAt(0), null);
 
   public IndexState {
-    segments = List.copyOf(segments);
-    versions = List.copyOf(versions);
+    segments = Namesakes.toldApart(segments, StoredSegment::as);
+    versions = Namesakes.toldApart(versions, StoredSegment::as);
   }
 
   IndexState withoutPrepared() {

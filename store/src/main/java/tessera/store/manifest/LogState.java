@@ -9,6 +9,7 @@ import tessera.store.id.SourceOffsets;
 import tessera.store.keys.KeyLosses;
 import tessera.store.keys.KeyRun;
 import tessera.store.log.Edit;
+import tessera.store.part.Namesakes;
 import tessera.store.round.Round;
 import tessera.store.round.RoundList;
 
@@ -55,7 +56,7 @@ public record LogState(
           FollowState.NONE);
 
   public LogState {
-    keyRuns = List.copyOf(keyRuns);
+    keyRuns = Namesakes.toldApart(keyRuns, (run, part) -> new KeyRun(part, run.extent()));
     untrimmed = RoundList.copyOf(untrimmed);
   }
 

@@ -39,19 +39,17 @@ public final class LogTail {
   /** Each refusal starts it anew, so a batch that can never fit causes no endless rewriting. */
   private static final Duration TIDY_AFTER_REFUSAL = Duration.ofSeconds(10);
 
-  private static final long PARTS_PER_RANGE = 100_000_000_000L;
-
   private final StoreContext context;
   private final ManifestLog manifestLog;
   private final Epoch epoch;
   private final CommitLimit limit;
   private final Runnable onAppend;
+  private final PartNamer namer;
 
   /** The last of the records that opened the epoch. */
   private LogPosition opening = LogPosition.START;
 
   private long tidyUntilNanos;
-  private long partsMade;
   private long flushedBytes;
   private long changedListings;
   private boolean announcing;
@@ -68,6 +66,7 @@ public final class LogTail {
     this.manifestLog = manifestLog;
     this.epoch = epoch;
     this.onAppend = onAppend;
+    this.namer = new PartNamer(epoch, context.random());
     this.tidyUntilNanos = context.jobs().nanos();
   }
 
@@ -160,9 +159,7 @@ public final class LogTail {
   }
 
   public PartId newPartId(PartId.Kind kind) {
-    Lineage lineage = staged().lineage();
-    long range = 2 * lineage.timeline() + (lineage.follows() ? 1 : 0);
-    return new PartId(kind, epoch, range * PARTS_PER_RANGE + ++partsMade);
+    return namer.next(kind, staged());
   }
 
   /**
@@ -366,7 +363,23 @@ public final class LogTail {
             && context.space().lackingBytes() > context.space().marginBytes());
   }
 
+  /**
+   * A later record could not say which of two parts it means. A follower's copies are its source's.
+   */
+  private void requireNewNames(Edit edit) {
+    if (edit.parts().isEmpty() || staged().lineage().follows()) {
+      return;
+    }
+    List<PartId> names = edit.parts().stream().map(Part::id).toList();
+    for (StoredPart held : staged().withoutPrepared().parts()) {
+      if (names.contains(held.id())) {
+        throw new IllegalStateException("the manifest already has " + held.id().name());
+      }
+    }
+  }
+
   private void write(Edit edit, List<byte[]> parts) {
+    requireNewNames(edit);
     // The parts are measured first, so that those which cannot fit are not copied.
     RecordTooLargeException.check(bytesOf(parts));
     LogRecord record =

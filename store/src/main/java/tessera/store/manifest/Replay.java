@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.changes.ChangeHistory;
 import tessera.store.changes.IdRun;
@@ -25,6 +26,7 @@ import tessera.store.log.Edit;
 import tessera.store.log.Log;
 import tessera.store.log.LogRecord;
 import tessera.store.log.SeqJump;
+import tessera.store.part.Namesakes;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
 import tessera.store.part.StoredPart;
@@ -402,7 +404,11 @@ public final class Replay {
 
   private void merge(Edit.Merge merge) {
     requireNonePrepared();
-    Predicate<StoredPart> isInput = part -> merge.inputs().contains(part.id());
+    List<PartId> named = Namesakes.toldApart(merge.inputs());
+    if (Namesakes.areAmbiguous(named, this::holds)) {
+      return;
+    }
+    Predicate<StoredPart> isInput = part -> named.contains(part.id());
     if (merge.kind() == PartId.Kind.IDS) {
       mergeIds(merge, changes.runs().stream().filter(isInput).toList());
     } else if (merge.inputs().stream().anyMatch(parts.lostParts()::has)
@@ -410,17 +416,29 @@ public final class Replay {
       mergeWithLosses(merge, isInput);
     } else if (merge.kind().isSegment()) {
       List<StoredSegment> family = segmentsOf(merge.kind());
-      long liveCount = Manifest.liveCount(family);
       List<StoredSegment> inputs = family.stream().filter(isInput).toList();
-      require(retire(family, isInput) == merge.inputs().size(), "merges an unknown segment");
-      merge.output().ifPresent(part -> family.add(opener().openMerged(part, merge, inputs)));
-      require(Manifest.liveCount(family) == liveCount, "changes the number of listings");
+      require(inputs.size() == named.size(), "merges an unknown segment");
+      List<StoredSegment> output =
+          merge.output().stream().map(part -> opener().openMerged(part, merge, inputs)).toList();
+      if (Manifest.liveCount(output) != Manifest.liveCount(inputs)) {
+        // 0.6.0 took one namesake's deletes for both, and stopped here.
+        require(!named.equals(merge.inputs()), "changes the number of listings");
+        return;
+      }
+      retire(family, isInput);
+      family.addAll(output);
     } else {
       require(retire(keyRuns, isInput) == merge.inputs().size(), "merges unknown keys");
       merge.output().ifPresent(part -> keyRuns.add(openKeys(part)));
     }
     turnoverBytes += record.bytes().length;
     turnoverBytes += merge.rounds().stream().mapToLong(Part::lengthBytes).sum();
+  }
+
+  private boolean holds(PartId id) {
+    return Stream.of(segments, versions, keyRuns, changes.runs())
+        .<StoredPart>flatMap(List::stream)
+        .anyMatch(part -> part.id().equals(id));
   }
 
   /**

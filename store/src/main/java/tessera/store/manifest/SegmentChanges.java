@@ -3,8 +3,10 @@ package tessera.store.manifest;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import tessera.index.segment.LegacyPatches;
 import tessera.index.segment.LiveSegment;
+import tessera.index.updates.PatchSet;
 import tessera.store.id.LogId;
 import tessera.store.log.Edit;
 import tessera.store.part.PartId;
@@ -25,16 +27,25 @@ record SegmentChanges(
             .toList();
     for (Edit.Removal removal : commit.removals()) {
       if (!parts.lostParts().has(removal.segment())) {
-        change(
-            removal.segment(),
-            segment -> segment.delete(parts.ownPositions(segment, removal.positions())));
+        change(removal.segment(), segment -> segment.delete(positionsIn(segment, removal)));
       }
     }
     for (Edit.Patching patching : patchings) {
-      change(
-          patching.segment(),
-          segment -> segment.patch(parts.ownPatches(segment, patching.patches())));
+      change(patching.segment(), segment -> segment.patch(patchesOf(segment, patching)));
     }
+  }
+
+  /** What 0.6.0 meant for a namesake may name a position that is deleted here. */
+  private int[] positionsIn(StoredSegment segment, Edit.Removal removal) {
+    return segment.id().mayHaveNamesake()
+        ? IntStream.of(removal.positions()).filter(segment.live()::isLive).toArray()
+        : parts.ownPositions(segment, removal.positions());
+  }
+
+  private PatchSet patchesOf(StoredSegment segment, Edit.Patching patching) {
+    return segment.id().mayHaveNamesake()
+        ? patching.patches().only(segment.live()::isLive)
+        : parts.ownPatches(segment, patching.patches());
   }
 
   /** Translating reads the segment, and so comes before any change. */

@@ -129,7 +129,11 @@ public final class MergeScheduler {
         bulk);
     planIds(ofIds, idRuns, idle);
     planEditions(inForce, committed);
-    if (tail.wantsRoom() && context.jobs().nanos() - resumeNanos >= 0) {
+    if (context.jobs().nanos() - resumeNanos < 0) {
+      return;
+    }
+    planRenamed(inForce, committed);
+    if (tail.wantsRoom()) {
       freeRoom(ofSegments, committed.segments());
       freeRoom(ofSegments, committed.versions());
       freeRoom(ofKeys, committed.keyRuns());
@@ -425,6 +429,15 @@ public final class MergeScheduler {
     }
   }
 
+  /** Their namesakes cannot be merged until they are gone. */
+  private void planRenamed(MergePolicy policy, Manifest committed) {
+    for (StoredPart part : committed.parts()) {
+      if (part.id().isRenamed() && freeIds().contains(part.id())) {
+        start(policy, List.of(Candidate.of(part, weights, context.space(), false)));
+      }
+    }
+  }
+
   private void start(MergePolicy policy, List<Candidate> inputs) {
     PartId.Kind kind = inputs.getFirst().id().kind();
     long outputBytes = inputs.stream().mapToLong(Candidate::outputBytes).sum();
@@ -565,7 +578,9 @@ public final class MergeScheduler {
   }
 
   private Set<PartId> freeIds() {
-    Set<PartId> free = stagedIds();
+    Set<PartId> staged = stagedIds();
+    Set<PartId> free = new HashSet<>(staged);
+    free.removeIf(id -> id.mayHaveNamesake() && staged.contains(id.renamed()));
     free.removeAll(inputs());
     return free;
   }

@@ -37,6 +37,10 @@ public record Part(PartId id, long lengthBytes, int checksum, boolean inline) {
     out.writeByte((byte) (inline ? 1 : 0));
   }
 
+  public Part named(PartId other) {
+    return new Part(other, lengthBytes, checksum, inline);
+  }
+
   public Blob blob() {
     return new Blob(id.name(), lengthBytes, Integer.toUnsignedLong(checksum));
   }

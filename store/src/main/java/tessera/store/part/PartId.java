@@ -9,7 +9,17 @@ import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import tessera.store.id.Epoch;
 
-/** Names a part for good: only one primary makes parts in an epoch, and it counts them. */
+/**
+ * Names a part for good, by the epoch of the leader that made it and a number that this counted.
+ *
+ * <pre>
+ *   from 0                 a history's first owner
+ *   from FIRST_PROMOTED    any other cluster, under 0.6.0
+ *   from FIRST_DRAWN       any other cluster, in a range that the leader drew
+ *   from FIRST_RENAMED     one of two {@link Namesakes}
+ *   from FIRST_COPIED      a source's image, in its follower
+ * </pre>
+ */
 public record PartId(Kind kind, Epoch epoch, long number) {
   private static final Pattern NAME =
       Pattern.compile(
@@ -19,6 +29,11 @@ public record PartId(Kind kind, Epoch epoch, long number) {
   private static final long NUMBERS_PER_ORIGIN = 1_000_000_000_000_000L;
 
   public static final long MOST_ORIGINS = 999;
+
+  private static final long FIRST_PROMOTED = 100_000_000_000L;
+  public static final long FIRST_DRAWN = NUMBERS_PER_ORIGIN / 10;
+  public static final long FIRST_RENAMED = 4 * FIRST_DRAWN;
+  private static final long FIRST_COPIED = 5 * FIRST_DRAWN;
 
   /** What a part holds. */
   public enum Kind {
@@ -96,9 +111,25 @@ public record PartId(Kind kind, Epoch epoch, long number) {
 
   /** In a follower, whose own images have the same names as its source's. */
   public PartId asCopied() {
-    return kind == Kind.IMAGE
-        ? new PartId(Kind.PREPARED, epoch, NUMBERS_PER_ORIGIN / 2 + number)
-        : this;
+    return kind == Kind.IMAGE ? new PartId(Kind.PREPARED, epoch, FIRST_COPIED + number) : this;
+  }
+
+  public boolean mayHaveNamesake() {
+    return isBetween(FIRST_PROMOTED, FIRST_DRAWN);
+  }
+
+  /** The name of its namesake. */
+  public PartId renamed() {
+    return new PartId(kind, epoch, FIRST_RENAMED + number);
+  }
+
+  public boolean isRenamed() {
+    return isBetween(FIRST_RENAMED, FIRST_COPIED);
+  }
+
+  private boolean isBetween(long first, long end) {
+    long own = number % NUMBERS_PER_ORIGIN;
+    return first <= own && own < end;
   }
 
   /** The name of its blob and of its file. */

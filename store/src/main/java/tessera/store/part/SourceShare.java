@@ -53,7 +53,7 @@ public record SourceShare(GroupId group, int sourcePartitions) {
   }
 
   public Part rename(int stream, Part part) {
-    return new Part(rename(stream, part.id()), part.lengthBytes(), part.checksum(), part.inline());
+    return part.named(rename(stream, part.id()));
   }
 
   /** Whether its segments have the listings of other partitions too. */

@@ -17,8 +17,12 @@ public interface StoredPart {
     return 0;
   }
 
-  /** On a node that copied an image, even an inline part may have. */
+  /**
+   * On a node that copied an image, even an inline part may have. A renamed one may lie under its
+   * old name.
+   */
   default boolean hasOwnFile() {
-    return extent().offset() == 0;
+    return extent().offset() == 0
+        && (!id().isRenamed() || extent().file().name().equals(id().name()));
   }
 }

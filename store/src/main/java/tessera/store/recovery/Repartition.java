@@ -51,7 +51,7 @@ public final class Repartition {
       if (id == null) {
         throw new CorruptDataException(part.id().name(), "another group takes it");
       }
-      return new Part(id, part.lengthBytes(), part.checksum(), part.inline());
+      return part.named(id);
     }
   }
 

@@ -150,6 +150,10 @@ public record StoredSegment(
     return newest();
   }
 
+  public StoredSegment as(Part renamed) {
+    return new StoredSegment(renamed, extent, live, editions);
+  }
+
   /** This segment, seeing all of its journals. */
   public StoredSegment newest() {
     return new StoredSegment(part, extent, live.newest(), editions);

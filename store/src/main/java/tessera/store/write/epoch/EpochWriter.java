@@ -310,6 +310,7 @@ public final class EpochWriter extends LogWriter {
       return;
     }
     betweenFlushesSinceTick = true;
+    repairNamesakes();
     merges.logReady(bulkFlusher.heldParts());
     sweeper.logReady(servedMillis);
     dropKeysOnShortDisk();

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.index.io.CorruptDataException;
 import tessera.index.schema.Schema;
 import tessera.store.blob.BlobStore;
 import tessera.store.context.StoreContext;
@@ -66,6 +67,9 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
 
   /** While it serves a cluster that follows. */
   private @Nullable Copier copier;
+
+  /** The record of its {@link NamesakeRepair}, once it has looked whether one is due. */
+  private @Nullable LogPosition repairedAt;
 
   private boolean follows;
   private boolean forcingReclaims;
@@ -156,6 +160,7 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     if (phase == Phase.WAITING) {
       phase = Phase.SERVING;
       takeUpRole();
+      repairNamesakes();
       noteRequest();
       planMerges();
     }
@@ -304,6 +309,34 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     advance();
   }
 
+  /** Only between rounds and flushes. It comes before this leader's first write and merge. */
+  void repairNamesakes() {
+    Manifest staged = tail.staged();
+    if (repairedAt != null || !isOwnWriter() || !tail.isSound() || staged.prepared() != null) {
+      return;
+    }
+    try {
+      NamesakeRepair repair = NamesakeRepair.of(staged);
+      if (repair.replaced().isEmpty()) {
+        repairedAt = LogPosition.START;
+      } else if (tryToLog(VersionSweeper.withoutBatch(staged, servedMillis(), repair.replaced()))) {
+        repairedAt = tail.staged().position();
+      } else {
+        return;
+      }
+      repair.report();
+    } catch (CorruptDataException damage) {
+      context.absorb(damage);
+    }
+  }
+
+  /** A merge of two listings with one id would hide which was replaced. */
+  private boolean awaitsRepair() {
+    return repairedAt == null
+        ? tail.committed().allSegments().stream().anyMatch(each -> each.id().isRenamed())
+        : repairedAt.isAfter(tail.committed().position());
+  }
+
   /** The store is not idle. */
   void noteRequest() {
     lastRequestNanos = context.jobs().nanos();
@@ -353,7 +386,8 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
     if (phase == Phase.SERVING
         && tail.committed().isReadable()
         && isOwnWriter()
-        && !tail.committed().lineage().follows()) {
+        && !tail.committed().lineage().follows()
+        && !awaitsRepair()) {
       boolean idle = context.jobs().nanos() - lastRequestNanos >= IDLE_AFTER.toNanos();
       merges.plan(reclaimPolicy().maxPinnedBytes(), idle && isDrained());
     }

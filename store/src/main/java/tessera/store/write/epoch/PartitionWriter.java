@@ -251,6 +251,7 @@ public final class PartitionWriter extends LogWriter {
         && tail.staged().prepared() == null
         && (ballot == null || !ballot.isFlushing())
         && !bulk.isFlushing()) {
+      repairNamesakes();
       merges.logReady(bulkFlusher.heldParts());
       sweeper.logReady(servedMillis());
       bulkFlusher.advance();
