@@ -159,7 +159,7 @@ public final class Listing {
    */
   public Listing under(Schema next) {
     List<StoredMember> members = MemberCursor.decode(stored);
-    members.replaceAll(member -> isAlike(member.tag(), next) ? member : member.under(next));
+    members.replaceAll(member -> isAlike(member.tag(), next) ? member : member.reindexedFor(next));
     Collections.sort(members);
     return new Listing(StoredMember.encode(members), next, id);
   }

@@ -56,13 +56,29 @@ record StoredMember(int tag, BytesRef name, BytesRef value) implements Comparabl
     return new StoredMember(field.get().ordinal(), NONE, valueFor(field.get()));
   }
 
+  /**
+   * The same for a re-index, which can be undone. So a field's value becomes a vector only if that
+   * does not round it.
+   */
+  StoredMember reindexedFor(Schema next) {
+    StoredMember fitted = under(next);
+    if (tag == NAMED || !StoredVector.is(fitted.value)) {
+      return fitted;
+    }
+    BytesRef json = unmarked(jsonOf(value));
+    return jsonOf(fitted.value).bytesEquals(json) ? fitted : fitted.with(markedAsMisfit(json));
+  }
+
+  private static BytesRef unmarked(BytesRef text) {
+    int mark = isMisfit(text.bytes, text.offset) ? 1 : 0;
+    return new BytesRef(text.bytes, text.offset + mark, text.length - mark);
+  }
+
   private BytesRef valueFor(Field field) {
     if (StoredVector.is(value) && new StoredVector(value).dimensions() == field.dimensions()) {
       return value;
     }
-    BytesRef text = jsonOf(value);
-    int mark = isMisfit(text.bytes, text.offset) ? 1 : 0;
-    BytesRef json = new BytesRef(text.bytes, text.offset + mark, text.length - mark);
+    BytesRef json = unmarked(jsonOf(value));
     if (field.type() == FieldType.VECTOR) {
       BytesRef vector = ValueChecker.vectorOf(json, field);
       return vector != null ? vector : markedAsMisfit(json);

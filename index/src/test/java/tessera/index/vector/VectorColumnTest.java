@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
 import tessera.index.listing.OperationReader;
@@ -130,6 +132,27 @@ class VectorColumnTest {
     assertThat(misfit.vector(LOOK)).isNull();
     assertThat(misfit.toString()).isEqualTo(listing(1, TRAINED).toString());
     assertThat(misfit.under(TRAINED)).isEqualTo(listing(1, TRAINED));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{'type':'point'}|[48.85, 2.35]|2",
+        "{'type':'keyword'}|\"AB12CD34\"|6",
+        "{'type':'keyword'}|\"AACAPwAAAEA=\"|2"
+      },
+      quoteCharacter = '`')
+  void aReindexToAVectorCanBeUndone(String type, String value, int dimensions) {
+    Schema right = Schema.listings().with(("{'own':" + type + "}").replace('\'', '"'));
+    Schema wrong =
+        right.changedBy(
+            "{\"fields\":{\"own\":{\"type\":\"vector\",\"dimensions\":%d}}}".formatted(dimensions));
+    String line = "{\"put\":{\"id\":\"a\",\"own\":" + value + "}}";
+    Listing before = ((Operation.Put) parse(line, right)).listing();
+
+    assertThat(before.under(wrong)).hasToString(before.toString());
+    assertThat(before.under(wrong).under(right)).isEqualTo(before);
   }
 
   @Test
