@@ -1,4 +1,4 @@
-"""A source has two followers. The first is promoted as planned, which strands the second, and that one is then promoted by force.
+"""A source has two followers. The first is promoted as planned, which strands the second, and that one is then promoted by force, giving the first up.
 
 It must depose the first too. It used to depose only the old source, and vouch for tries that the first had applied.
 With --control the first is not promoted, and the source is down while the second is forced.
@@ -17,7 +17,8 @@ def test(source):
         source.kill(*source.names)
     else:
         must("promote", "--to", first.to("p0"), "--timeout", "90s")
-    say(must("promote", "--to", second.to("p0"), "--accept-data-loss", "--timeout", "90s"))
+    heir = [] if CONTROL else ["--give-up", until(lambda: second.status("p0").get("following", {}).get("heir"), 30, "word of the heir")]
+    say(must("promote", "--to", second.to("p0"), "--accept-data-loss", *heir, "--timeout", "90s"))
     if CONTROL:
         for name in source.names:
             source.node(name)

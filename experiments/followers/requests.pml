@@ -16,7 +16,8 @@
 mtype = {
   PASSES_ON_AGAIN, DROPS_THE_KEY, DROPS_THE_DEADLINE, RESENDS_AFTER_SILENCE, SILENCE_IS_UNAVAILABLE,
   FOLLOWER_SETTLES, KEYS_STAY_BEHIND, FOLLOWER_VOUCHES_FOR_FRESH, VOUCHES_FOR_EARLIER_TRIES,
-  VOUCHES_BEFORE_DEPOSING, TRUSTS_THE_SETTLES_HEADER, HELD_REQUESTS_CROSS_HISTORIES, LINK_CROSSES_HISTORIES
+  VOUCHES_BEFORE_DEPOSING, TRUSTS_THE_SETTLES_HEADER, HELD_REQUESTS_CROSS_HISTORIES, LINK_CROSSES_HISTORIES,
+  VOUCHES_WITHOUT_A_LEASE, FORCES_WITHIN_A_LEASE
 };
 hidden byte noLoop, appliedOnce, refusalIsFinal, unavailableIsTrue, keepsTheDeadline, neverApplied;
 hidden byte freshSeesAll, keepsToItsHistory;
@@ -29,6 +30,7 @@ byte role[2], fences;
 bool released[2];  /* This cluster may TAKE. */
 byte history[2];   /* 0, or 1 after a forced promotion. */
 bool oldHasStopped;
+bool leased[2];    /* The other cluster has promised this one not to be forced yet. */
 
 /* Each cluster's state, as its ordering group has committed it. */
 #define APPLIED 1
@@ -69,7 +71,9 @@ inline execute(r, c) {
   :: r == SETTLE ->
      answer[c] = (answer[c] == 0 -> REFUSED : answer[c]);
      toldRefused[history[c]] = answer[c] == REFUSED;
-     toldNeverApplied = answer[c] == REFUSED && VOUCHES(c);
+     toldNeverApplied = answer[c] == REFUSED && VOUCHES(c) &&
+       (history[c] == 1 || leased[c] || !RULE(VOUCHES_WITHOUT_A_LEASE));
+     REQUIRE(neverApplied, !toldNeverApplied || !appliedIn[1]);
      settledByTheOld = history[c] == 0
   :: r != SETTLE && (!keyed || answer[c] == 0 || (state[r] == SENT && !RULE(DROPS_THE_KEY))) ->
      REQUIRE(keepsTheDeadline, !expired[r]);
@@ -143,8 +147,11 @@ inline cluster(c) {
        role[c] == FENCED && LEVEL(OTHER(c)) && history[c] == history[OTHER(c)] && role[OTHER(c)] != DEPOSED ->
        role[c] = FOLLOWING; released[OTHER(c)] = true }
   :: d_step { role[c] == FOLLOWING && released[c] -> role[c] = OPEN; released[c] = false }
+  :: d_step { history[c] == history[OTHER(c)] && !leased[c] -> leased[c] = true }
+  :: d_step { leased[c] -> leased[c] = false }
   :: d_step { /* A forced promotion. */
-       role[c] == FOLLOWING && history[A] + history[B] == 0 -> role[c] = OPEN; history[c] = 1; released[c] = false }
+       role[c] == FOLLOWING && history[A] + history[B] == 0 && (!leased[OTHER(c)] || !RULE(FORCES_WITHIN_A_LEASE)) ->
+       role[c] = OPEN; history[c] = 1; released[c] = false }
   :: d_step { history[c] < history[OTHER(c)] && role[c] != DEPOSED -> role[c] = DEPOSED; oldHasStopped = true }
   fi
 }
@@ -171,7 +178,7 @@ end:
        d_step {
          REQUIRE(appliedOnce, times[A] <= 1 && times[B] <= 1);
          REQUIRE(refusalIsFinal, !(toldRefused[0] && appliedIn[0]) && !(toldRefused[1] && appliedIn[1]));
-         /* The stated window: the old region cannot know of a try that named no history, and went to the new. */
+         /* The stated window: a try that names no history may start in the new one after the old has settled its key. */
          REQUIRE(neverApplied, !toldNeverApplied || !(appliedIn[0] || (appliedIn[1] && !(settledByTheOld && named == ANY))))
        }
      }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,15 +36,24 @@ final class PromoteCommand implements Callable<Integer> {
   @Option(
       names = "--source-is-gone",
       description =
-          "With --accept-data-loss: the source will never run again, so stop trying to depose it.")
+          "With --accept-data-loss: the source and its other followers will never run again, so stop trying to depose them.")
   boolean sourceIsGone;
+
+  @Option(
+      names = "--give-up",
+      paramLabel = "ID",
+      description =
+          "With --accept-data-loss: go on without the writes of the cluster to which the source has handed over.")
+  @Nullable String givenUpId;
 
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
-    if (sourceIsGone && !acceptsDataLoss) {
-      throw new CommandFailure("--source-is-gone needs --accept-data-loss; nothing was changed");
+    if (!acceptsDataLoss && (sourceIsGone || givenUpId != null)) {
+      throw new CommandFailure(
+          (sourceIsGone ? "--source-is-gone" : "--give-up")
+              + " needs --accept-data-loss; nothing was changed");
     }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try (NodeClient client = target.connect()) {
@@ -71,11 +81,14 @@ final class PromoteCommand implements Callable<Integer> {
     out.println(
         forced.path("source_deposed").asBoolean()
             ? "The old source takes no more writes."
-            : "The old source has not answered, and is deposed as soon as it does.");
+            : "The old source or another of its followers has not answered, and is deposed as soon as it does.");
+    forced.path("undeposed").forEach(id -> out.println("  waiting for cluster " + id.asString()));
   }
 
   private Reply ask(NodeClient node) throws IOException {
-    return acceptsDataLoss ? node.promoteAcceptingDataLoss(sourceIsGone) : node.promote();
+    return acceptsDataLoss
+        ? node.promoteAcceptingDataLoss(sourceIsGone, givenUpId)
+        : node.promote();
   }
 
   /** A node answers {@code unavailable} only after it has tried for some seconds. */

@@ -40,7 +40,7 @@ final class StatusReport {
             ? "; " + Units.roughly(node.path("free_disk_bytes").asLong()) + " free"
             : "",
         node.path("short_of_disk").asBoolean() ? ", which is too little" : "");
-    printFollowing(node.path("following"), out);
+    printOtherClusters(node, out);
   }
 
   static void printCluster(JsonNode cluster, PrintWriter out) {
@@ -57,7 +57,7 @@ final class StatusReport {
     if (cluster.path("primary").isString() && cluster.path("cannot_fail_over_because").isString()) {
       out.println("  because " + cluster.path("cannot_fail_over_because").asString());
     }
-    printFollowing(cluster.path("following"), out);
+    printOtherClusters(cluster, out);
     int spare = cluster.path("can_lose_nodes").asInt(0);
     if (spare > 0) {
       out.printf(
@@ -104,11 +104,35 @@ final class StatusReport {
     }
   }
 
+  private static void printOtherClusters(JsonNode status, PrintWriter out) {
+    JsonNode following = status.path("following");
+    printFollowing(following, out);
+    for (JsonNode other : status.path("other_clusters")) {
+      String id = other.path("id").asString();
+      String peers =
+          other.path("peers").valueStream().map(JsonNode::asString).collect(joining(", "));
+      if (other.path("answers").asBoolean()) {
+        out.printf("  shares its history with cluster %s, at %s%n", id, peers);
+      } else {
+        out.printf("  does not hear cluster %s, at %s%n", id, peers);
+        if (!following.isObject()) {
+          out.printf(
+              "    That may have been promoted, so settle cannot say never_applied. If it is gone for good, run `tessera remove --cluster %s`.%n",
+              id);
+        }
+      }
+    }
+  }
+
   private static void printFollowing(JsonNode following, PrintWriter out) {
     if (following.has("deposed_after_seq")) {
       out.printf(
           "  has been deposed by its follower, which lacks its writes after seq %s%n",
           following.path("deposed_after_seq"));
+    } else if (following.has("heir")) {
+      out.printf(
+          "  follows a source that has handed over to cluster %s, whose writes it does not get%n",
+          following.path("heir").asString());
     } else if (following.isObject()) {
       JsonNode source = following.path("source_primary");
       JsonNode lag = following.path("lag_ms");

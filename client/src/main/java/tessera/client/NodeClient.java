@@ -125,8 +125,28 @@ public final class NodeClient implements AutoCloseable {
    * @param sourceIsGone whether the source will never run again, and so need not be deposed
    */
   public Reply promoteAcceptingDataLoss(boolean sourceIsGone) throws IOException {
-    String body = "{\"accept_data_loss\": true, \"source_is_gone\": " + sourceIsGone + "}";
-    return call(Request.json("POST", "/v1/cluster/promote", body));
+    return promoteAcceptingDataLoss(sourceIsGone, null);
+  }
+
+  /** The same, also without the writes of this cluster, to which the source has handed over. */
+  public Reply promoteAcceptingDataLoss(boolean sourceIsGone, @Nullable String givenUpId)
+      throws IOException {
+    var body =
+        Reply.JSON
+            .createObjectNode()
+            .put("accept_data_loss", true)
+            .put("source_is_gone", sourceIsGone);
+    if (givenUpId != null) {
+      body.put("give_up", givenUpId);
+    }
+    return call(Request.json("POST", "/v1/cluster/promote", body.toString()));
+  }
+
+  /** Stops waiting for a follower or an old source that has gone for good. */
+  public Reply removeCluster(String id) throws IOException {
+    return call(
+        Request.json(
+            "POST", "/v1/cluster/remove", Reply.JSON.writeValueAsString(Map.of("cluster", id))));
   }
 
   /** What a new follower of the cluster must know. */

@@ -83,7 +83,8 @@ final class NodeReporter {
         roleState.get() instanceof Repairing || store.recovery().isLogSetAside()
             ? new StatusMessage.UnusableLog(
                 store.recovery().reach(), store.recovery().isLogSetAside())
-            : null);
+            : null,
+        store.identity().otherOwner().isPresent() ? true : null);
   }
 
   private List<String> unheard() {

@@ -1,6 +1,7 @@
 package tessera.cluster;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -118,8 +119,14 @@ record NodeService(
   }
 
   @Override
-  public CompletableFuture<Promoted> promote(PromotionTerms terms) {
-    return onLoop(result -> link.promote(terms, result));
+  public CompletableFuture<Promoted> promote(PromotionTerms terms, OptionalLong givenUpId) {
+    return onLoop(result -> link.promote(terms, givenUpId, result));
+  }
+
+  @Override
+  public CompletableFuture<Long> removeCluster(long clusterId) {
+    return onLoop(
+        result -> result.completeAsync(() -> link.removeCluster(clusterId), Runnable::run));
   }
 
   @Override

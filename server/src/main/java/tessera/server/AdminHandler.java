@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -114,13 +115,17 @@ final class AdminHandler {
   void remove(Exchange exchange) {
     Arguments arguments = Arguments.of(exchange);
     String name = arguments.takeText("name");
+    OptionalLong clusterId = FollowerHandler.takeClusterId(arguments, "cluster");
     arguments.refuseRest();
-    if (name == null) {
-      throw INVALID_REQUEST.because("name: which node to remove is required");
+    if ((name == null) == clusterId.isEmpty()) {
+      throw INVALID_REQUEST.because("name: which node to remove is required, or else a cluster");
     }
     ifStillWanted(
         exchange,
-        () -> service.remove(name),
+        () ->
+            name != null
+                ? service.remove(name)
+                : service.removeCluster(clusterId.getAsLong()).thenApply(String::valueOf),
         removed -> Response.json(Json.MAPPER.createObjectNode().put("removed", removed)));
   }
 

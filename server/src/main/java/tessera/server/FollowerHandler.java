@@ -1,5 +1,6 @@
 package tessera.server;
 
+import java.util.OptionalLong;
 import tessera.cluster.api.NodeStatus;
 import tessera.cluster.api.Promoted;
 import tessera.cluster.api.PromotionTerms;
@@ -37,15 +38,29 @@ final class FollowerHandler {
     Arguments arguments = Arguments.of(exchange);
     boolean acceptsLoss = arguments.takeFlag("accept_data_loss");
     boolean isSourceGone = arguments.takeFlag("source_is_gone");
+    OptionalLong givenUpId = takeClusterId(arguments, "give_up");
     arguments.refuseRest();
-    if (isSourceGone && !acceptsLoss) {
-      throw Refusal.Code.INVALID_REQUEST.because("source_is_gone: it needs accept_data_loss");
+    if (!acceptsLoss && (isSourceGone || givenUpId.isPresent())) {
+      throw Refusal.Code.INVALID_REQUEST.because(
+          (isSourceGone ? "source_is_gone" : "give_up") + ": it needs accept_data_loss");
     }
     PromotionTerms terms =
         isSourceGone
             ? PromotionTerms.SOURCE_IS_GONE
             : acceptsLoss ? PromotionTerms.ACCEPT_DATA_LOSS : PromotionTerms.PLANNED;
-    AdminHandler.ifStillWanted(exchange, () -> service.promote(terms), FollowerHandler::answer);
+    AdminHandler.ifStillWanted(
+        exchange, () -> service.promote(terms, givenUpId), FollowerHandler::answer);
+  }
+
+  /** It is a string, since JavaScript would round the number. */
+  static OptionalLong takeClusterId(Arguments arguments, String member) {
+    String id = arguments.takeText(member);
+    try {
+      return id == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(id));
+    } catch (NumberFormatException notAnId) {
+      throw Refusal.Code.INVALID_REQUEST.because(
+          member + ": must be a cluster's id, as the status gives it");
+    }
   }
 
   private static Response answer(Promoted promoted) {
@@ -59,13 +74,22 @@ final class FollowerHandler {
       json.putObject("forced")
           .put("last_shared_seq", loss.sharedSeq())
           .put("behind_ms", loss.behindMillis())
-          .put("source_deposed", loss.isSourceDeposed());
+          .put("source_deposed", loss.isSourceDeposed())
+          .putPOJO("undeposed", loss.rivalIds().stream().map(String::valueOf).toList());
     }
     return Response.json(json);
   }
 
-  /** Adds {@code following} to a status, if the node's cluster is a follower. */
+  /** Adds to a status what the node knows of other clusters, if it knows any. */
   static void describe(NodeStatus node, ObjectNode status) {
+    for (NodeStatus.OtherCluster other : node.otherClusters()) {
+      status
+          .withArrayProperty("other_clusters")
+          .addObject()
+          .put("id", Long.toString(other.clusterId()))
+          .put("answers", other.isAnswering())
+          .putPOJO("peers", other.peers());
+    }
     NodeStatus.Following following = node.following();
     if (following != null) {
       ObjectNode json =
@@ -75,6 +99,9 @@ final class FollowerHandler {
               .put("source_primary", following.sourcePrimary())
               .putNull("lag_ms");
       node.lagMillis().ifPresent(lag -> json.put("lag_ms", lag));
+      if (following.heirId() != null) {
+        json.put("heir", following.heirId().toString());
+      }
       if (following.deposedAfterSeq() != null) {
         json.put("deposed_after_seq", following.deposedAfterSeq());
       }

@@ -31,6 +31,12 @@ final class OffsetsHandler {
       throw TOO_LARGE.because("offsets: may name at most " + SourceOffsets.MAX_LOGS + " logs");
     }
     var reached = new SourceOffsets(offsets.stream().map(OffsetsHandler::offsetIn).toList());
+    exchange
+        .refusalIfShutOut()
+        .ifPresent(
+            refusal -> {
+              throw refusal;
+            });
     exchange.respondWhen(service.raiseOffsets(reached), OffsetsHandler::answer);
   }
 

@@ -683,16 +683,16 @@ paths:
     post:
       operationId: removeNode
       tags: [operations]
-      summary: Stop listing a node that has gone for good
+      summary: Stop listing a node, or another cluster, that has gone for good
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [name]
               properties:
                 name: {type: string, description: It must be neither running nor in the group.}
+                cluster: {type: string, description: "In place of `name`: the `id` of one of `other_clusters` that does not answer."}
       responses:
         "200":
           description: It is no longer listed, unless it starts again.
@@ -738,7 +738,8 @@ paths:
               type: object
               properties:
                 accept_data_loss: {type: boolean, description: "If the source does not hand over within 5 s, go on without it, under a new `cluster_id`."}
-                source_is_gone: {type: boolean, description: "With `accept_data_loss`: the source will never run again, and so need not be deposed."}
+                source_is_gone: {type: boolean, description: "With `accept_data_loss`: the source and its other followers will never run again, and so need not be deposed."}
+                give_up: {type: string, description: "With `accept_data_loss`: the `heir` in `following`, whose writes are lost. Without it, a follower that knows of one is refused."}
       responses:
         "200":
           description: This cluster takes the writes.
@@ -757,7 +758,8 @@ paths:
                     properties:
                       last_shared_seq: {type: integer, format: int64, description: The source's writes after it are lost.}
                       behind_ms: {type: [integer, "null"], format: int64, description: "It has all that was acknowledged up to so long before it took over, if this request saw that."}
-                      source_deposed: {type: boolean, description: Whether the source is known to take no more writes.}
+                      source_deposed: {type: boolean, description: Whether the source and its other followers are known to take no more writes.}
+                      undeposed: {type: array, items: {type: string}, description: The ids of those that have yet to say so.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/cluster/recover:
@@ -1869,6 +1871,17 @@ components:
         partitions: {type: integer, description: How many the cluster has. The other figures are of this node and its group.}
         short_of_disk: {type: boolean, description: 'As the primary, it would take only deletes.'}
         following: {$ref: "#/components/schemas/Following"}
+        other_clusters: {$ref: "#/components/schemas/OtherClusters"}
+    OtherClusters:
+      type: array
+      description: The followers, the source and its other followers, if there are any. While one does not answer, `settle` cannot say `never_applied`.
+      items:
+        type: object
+        required: [id, answers, peers]
+        properties:
+          id: {type: string, description: What its nodes know it by.}
+          answers: {type: boolean}
+          peers: {type: array, items: {type: string}}
     Following:
       type: object
       description: Only in a follower cluster, as the node that answers sees it.
@@ -1876,6 +1889,7 @@ components:
       properties:
         copying: {type: boolean, description: Whether it has yet to finish its first copy.}
         source_primary: {type: [string, "null"], description: "The HTTP address of the source's primary, or null if that does not answer."}
+        heir: {type: string, description: "Only if the source has handed over to another of its followers: that one's `id`."}
         deposed_after_seq: {type: integer, format: int64, description: "Only if a follower has taken this cluster's place by force: the last seq that the two share."}
         lag_ms: {$ref: "#/components/schemas/Lag"}
     Cluster:
@@ -1887,6 +1901,7 @@ components:
         primary: {type: [string, "null"]}
         listings: {type: [integer, "null"], format: int64, description: "In all partitions, or null if one has not said."}
         following: {$ref: "#/components/schemas/Following"}
+        other_clusters: {$ref: "#/components/schemas/OtherClusters"}
         partitions: {type: integer}
         groups:
           type: array

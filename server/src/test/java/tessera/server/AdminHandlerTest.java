@@ -85,6 +85,9 @@ class AdminHandlerTest extends ServerFixture {
   void aRemovalNamesItsNode() throws IOException {
     assertThat(ok(client.remove("n2"))).isEqualTo(json("{\"removed\":\"n2\"}"));
     assertInvalid(call("POST /v1/cluster/remove", ""), "name");
+    assertInvalid(client.removeCluster("west"), "cluster: must be");
+    assertInvalid(
+        call("POST /v1/cluster/promote", "{\"give_up\":\"7\"}"), "needs accept_data_loss");
   }
 
   @Test

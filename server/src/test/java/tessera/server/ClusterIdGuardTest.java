@@ -8,6 +8,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.cluster.net.Encryption;
 
 class ClusterIdGuardTest extends ServerFixture {
@@ -25,6 +27,31 @@ class ClusterIdGuardTest extends ServerFixture {
   void itsOwnIdIsTaken() throws IOException {
     client.keepTo(ok(client.cluster()).path("cluster_id").asString());
     ok(client.write("{\"put\":{\"id\":\"a\"}}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "/v1/writes|{\"put\":{\"id\":\"a\"}}",
+        "/v1/offsets|{\"offsets\":[{\"log\":1,\"offset\":5,\"leader_epoch\":0}]}"
+      })
+  void aChangeWhoseBodyArrivesAfterAForcedPromotionIsNotApplied(String path, String body)
+      throws IOException {
+    try (Wire wire = connect()) {
+      wire.send(
+          Wire.request(
+              "POST " + path,
+              "",
+              "Tessera-Cluster: 77",
+              "Expect: 100-continue",
+              "Content-Length: " + body.length()));
+      assertThat(wire.head().status()).isEqualTo(100);
+      service.clusterId = 78;
+
+      assertProblem(wire.send(body).reply(), 503, "unavailable", "cluster id");
+    }
+    assertThat(call("GET /v1/listings/a", "").code()).isEqualTo("not_found");
   }
 
   @Test

@@ -70,6 +70,7 @@ import tessera.store.write.WriteOutcome;
 /** A node with no cluster and no disk: each commit is one real segment. It counts its pins. */
 final class FakeService implements Service {
   final CompletableFuture<Boolean> departure = new CompletableFuture<>();
+  volatile long clusterId = CLUSTER_ID;
   volatile Config config = new Config(Schema.listings().toJson(), Limits.DEFAULT);
 
   static final long CLUSTER_ID = 77;
@@ -255,7 +256,7 @@ final class FakeService implements Service {
 
   @Override
   public long clusterId() {
-    return CLUSTER_ID;
+    return clusterId;
   }
 
   @Override
@@ -282,7 +283,8 @@ final class FakeService implements Service {
             store,
             storage,
             true,
-            null));
+            null,
+            List.of()));
   }
 
   @Override

@@ -8,6 +8,7 @@ import tessera.store.context.StoreContext;
 import tessera.store.env.Loop;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
+import tessera.store.id.Ownership;
 import tessera.store.identity.IdentityFile;
 
 /**
@@ -81,6 +82,16 @@ public final class StoreIdentity {
   /** Durably raises that before it returns, even on a full disk. */
   public void fencePrimariesBefore(Epoch epoch) {
     identity.fencePrimariesBefore(epoch);
+  }
+
+  /** Present once this cluster is known to share its history with another. Any thread. */
+  public Optional<Ownership> otherOwner() {
+    return identity.otherOwner();
+  }
+
+  /** Durably raises that before it returns, unless a later one is known. */
+  public void noteOtherOwner(Ownership news) {
+    identity.noteOtherOwner(news);
   }
 
   /** The last revision of the roster that this node has proposed in the promised epoch, or 0. */

@@ -85,8 +85,20 @@ public final class AdminRequests {
                 self.source().workingPrimary().map(Member::http).orElse(null),
                 lineage.role() == Lineage.Role.DEPOSED
                     ? Long.valueOf(lineage.succession().sharedSeq())
-                    : null)
-            : null);
+                    : null,
+                self.source().otherHeirId().orElse(null))
+            : null,
+        otherClusters());
+  }
+
+  private List<NodeStatus.OtherCluster> otherClusters() {
+    List<Long> silent = self.clusterLeases().silent();
+    return self.clusterLeases().ofThisHistory().stream()
+        .map(
+            it ->
+                new NodeStatus.OtherCluster(
+                    it.clusterId(), it.peers(), !silent.contains(it.clusterId())))
+        .toList();
   }
 
   public void cluster(CompletableFuture<ClusterStatus> result) {

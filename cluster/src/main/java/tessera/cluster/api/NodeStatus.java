@@ -1,5 +1,6 @@
 package tessera.cluster.api;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.store.StoreStats;
@@ -18,13 +19,22 @@ public record NodeStatus(
     StoreStats store,
     StorageReport inventory,
     boolean reachesCoordinators,
-    @Nullable Following following) {
+    @Nullable Following following,
+    List<OtherCluster> otherClusters) {
+
+  /** Another cluster of this history: a follower, the source, or another follower of that. */
+  public record OtherCluster(long clusterId, List<String> peers, boolean isAnswering) {}
+
   /**
    * Of a node whose cluster follows another.
    *
    * @param sourcePrimary the HTTP address of the source's primary, if that has lately answered
    * @param deposedAfterSeq if its follower has taken its place by force, the last seq that that has
+   * @param heirId the cluster to which the source has handed over, if that is not this one
    */
   public record Following(
-      boolean isCopying, @Nullable String sourcePrimary, @Nullable Long deposedAfterSeq) {}
+      boolean isCopying,
+      @Nullable String sourcePrimary,
+      @Nullable Long deposedAfterSeq,
+      @Nullable Long heirId) {}
 }

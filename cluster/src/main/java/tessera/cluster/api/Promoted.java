@@ -1,5 +1,6 @@
 package tessera.cluster.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,12 @@ public record Promoted(long timeline, long historyId, @Nullable Loss loss) {
    * @param sharedSeq the last of the source's seqs that it has
    * @param behindMillis it has all that the source acknowledged up to so long before it took over.
    *     Only a node that saw that happen knows it.
-   * @param isSourceDeposed whether the source has said that it takes no more writes, or is gone
+   * @param rivalIds the source and its other followers, until each has said that it takes no more
+   *     writes, or is gone
    */
-  public record Loss(long sharedSeq, @Nullable Long behindMillis, boolean isSourceDeposed) {}
+  public record Loss(long sharedSeq, @Nullable Long behindMillis, List<Long> rivalIds) {
+    public boolean isSourceDeposed() {
+      return rivalIds.isEmpty();
+    }
+  }
 }

@@ -6,6 +6,8 @@ public enum PromotionTerms {
   PLANNED,
   /** If the source does not hand over, the follower goes on without it. */
   ACCEPT_DATA_LOSS,
-  /** The same, and the source will never run again, so that it need not be deposed. */
+  /**
+   * The same, and neither the source nor its other followers will run again, so none is deposed.
+   */
   SOURCE_IS_GONE
 }

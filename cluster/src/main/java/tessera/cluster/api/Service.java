@@ -1,6 +1,7 @@
 package tessera.cluster.api;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -101,8 +102,22 @@ public interface Service {
     return promote(PromotionTerms.PLANNED);
   }
 
-  /** Has this follower take the writes over from its source. */
   default CompletableFuture<Promoted> promote(PromotionTerms terms) {
+    return promote(terms, OptionalLong.empty());
+  }
+
+  /**
+   * Has this follower take the writes over from its source.
+   *
+   * @param givenUpId the cluster to which the source has handed over, if its writes are given up
+   */
+  default CompletableFuture<Promoted> promote(PromotionTerms terms, OptionalLong givenUpId) {
+    return CompletableFuture.failedFuture(
+        Refusal.Code.INVALID_REQUEST.because("this node is in no cluster"));
+  }
+
+  /** Stops waiting for another cluster that no longer runs, until it is heard; gives its id. */
+  default CompletableFuture<Long> removeCluster(long clusterId) {
     return CompletableFuture.failedFuture(
         Refusal.Code.INVALID_REQUEST.because("this node is in no cluster"));
   }

@@ -1,47 +1,60 @@
 package tessera.cluster.env;
 
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import tessera.store.Store;
 import tessera.store.id.Lineage;
+import tessera.store.id.Ownership;
 
 /**
- * Whether another cluster has taken this one's place by force. A node acts on the first word of
- * that, since its cluster may need a takeover before it can log it.
+ * Whether another cluster has taken this one's place, by the node's log and by the {@link
+ * Ownership} in its identity. A node acts on the first word of that, since its cluster may need a
+ * takeover before it can log it.
  */
 public final class Deposition {
   public static final String NOTICE =
       "this cluster has been deposed by its follower, which has gone on without it";
 
-  /** A node may move to a new cluster, which nobody has deposed. */
-  private record News(long ofClusterId, FollowMessage.Depose message) {}
-
   private final Store store;
-  private volatile @Nullable News heard;
 
   Deposition(Store store) {
     this.store = store;
   }
 
-  /** Any thread. */
+  /** A log that was behind may since have shown that this cluster ranks higher. Any thread. */
   public boolean hasHappened() {
-    return store.lineage().role() == Lineage.Role.DEPOSED || unlogged().isPresent();
+    Lineage own = store.lineage();
+    Ownership other = otherOwner();
+    return own.role() == Lineage.Role.DEPOSED
+        || (other.outranks(clusterId(), own) && store.config().isPresent());
   }
 
-  public void hear(FollowMessage.Depose message) {
-    if (message.lineage().outranks(store.lineage())) {
-      heard = new News(store.identity().clusterId(), message);
+  /**
+   * On a primary, whose log is not behind: the same, or that log has lost a release of the writes.
+   */
+  public boolean isDisplaced() {
+    return hasHappened() || otherOwner().displaces(clusterId(), store.lineage());
+  }
+
+  /** A cluster that has taken the writes in a later timeline than this node's log has reached. */
+  public Optional<Long> heirId() {
+    return Optional.of(otherOwner())
+        .filter(other -> other.succeeds(clusterId(), store.lineage()))
+        .map(Ownership::ownerId);
+  }
+
+  /** The last that this node has heard of. Any thread. */
+  public Ownership otherOwner() {
+    return store.identity().otherOwner().orElse(Ownership.UNNAMED);
+  }
+
+  /** Takes the word of a cluster that has committed and recorded it. */
+  public void hear(Ownership news) {
+    if (news.ownerId() != clusterId()) {
+      store.identity().noteOtherOwner(news);
     }
   }
 
-  /** A log that was behind may since have shown that this cluster ranks higher. Any thread. */
-  public Optional<FollowMessage.Depose> unlogged() {
-    News news = heard;
-    return news != null
-            && news.ofClusterId == store.identity().clusterId()
-            && store.lineage().role() != Lineage.Role.DEPOSED
-            && news.message.lineage().outranks(store.lineage())
-        ? Optional.of(news.message)
-        : Optional.empty();
+  private long clusterId() {
+    return store.identity().clusterId();
   }
 }

@@ -6,8 +6,10 @@ import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
 import tessera.store.checkpoint.Image;
+import tessera.store.follow.KnownCluster;
 import tessera.store.id.Lineage;
 import tessera.store.id.LogPosition;
+import tessera.store.id.Ownership;
 import tessera.store.id.StreamPosition;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
@@ -64,8 +66,13 @@ public sealed interface FollowMessage extends Message {
   /** Those of them that it has, and those that it will not fetch. */
   record Loan(List<Blob> held, List<Blob> declined) implements FollowMessage {}
 
-  /** Within a follower: tells its primary that an operator wants it to end this timeline. */
-  record Promote(long timeline, PromotionTerms terms) implements FollowMessage {}
+  /**
+   * Within a follower: tells its primary that an operator wants it to end this timeline.
+   *
+   * @param givenUpId the heir whose writes the operator gives up, if any
+   */
+  record Promote(long timeline, PromotionTerms terms, @Nullable Long givenUpId)
+      implements FollowMessage {}
 
   /** See {@link tessera.store.follow.Promotion.Ask}. The owner will follow the one that asks. */
   record AskTurn(Source follower, Lineage copied) implements FollowMessage {}
@@ -77,16 +84,41 @@ public sealed interface FollowMessage extends Message {
   record Follower(List<String> peers) implements FollowMessage {}
 
   /**
-   * Asks any node of a silent follower. It is answered with a {@link Depose}, or not at all.
+   * Asks any node of another cluster. It is answered with an {@link Account} in the same history,
+   * with a {@link Depose} from a later one, or not at all.
    *
    * @param clusterId that of the node that asks, which is in this history and at {@code replyTo}
+   * @param id absent from a node of 0.6.0, which cannot read an account
    */
-  record AskIfDeposed(long clusterId, long historyId, String replyTo, boolean wasPassedOn)
+  record AskIfDeposed(
+      long clusterId, long historyId, String replyTo, boolean wasPassedOn, @Nullable Long id)
       implements FollowMessage {
     public AskIfDeposed passedOn() {
-      return new AskIfDeposed(clusterId, historyId, replyTo, true);
+      return new AskIfDeposed(clusterId, historyId, replyTo, true, id);
     }
   }
+
+  /**
+   * A primary's account of its cluster.
+   *
+   * @param owner itself, or the heir to which it has last handed over
+   * @param leaseNanos it is not promoted by force until this long after it was asked
+   */
+  record Account(
+      long id,
+      List<String> peers,
+      @Nullable Ownership owner,
+      long leaseNanos,
+      List<KnownCluster> known)
+      implements FollowMessage {}
+
+  /**
+   * Within a cluster, to its primary and from it: what a node knows of the others.
+   *
+   * @param silent the ids of those from which it has no lease
+   */
+  record KnownClusters(List<KnownCluster> known, List<Long> silent, @Nullable Ownership otherOwner)
+      implements FollowMessage {}
 
   /**
    * A cluster that was promoted by force tells its rival so. Any node passes it on to its primary.

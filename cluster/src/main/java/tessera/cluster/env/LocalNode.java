@@ -51,6 +51,7 @@ public final class LocalNode {
   private final GroupDirectory directory;
   private final Reachability reachability;
   private final SourceDirectory source = new SourceDirectory(this);
+  private final ClusterLeases clusterLeases = new ClusterLeases(this);
   private final Deposition deposition;
   private final Map<String, Member> leaving = new HashMap<>();
   private @Nullable Member listedRun;
@@ -116,6 +117,10 @@ public final class LocalNode {
 
   public Deposition deposition() {
     return deposition;
+  }
+
+  public ClusterLeases clusterLeases() {
+    return clusterLeases;
   }
 
   public Reachability reachability() {

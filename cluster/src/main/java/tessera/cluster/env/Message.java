@@ -75,7 +75,7 @@ public sealed interface Message
       case LinkMessage _, DirectoryMessage _, AdminMessage _ -> true;
       case WriteMessage _, RoundMessage _, BackupMessage _ -> true;
       case AskAgreement _, Agreement _, AskNodeReport _, NodeReport _ -> true;
-      case FollowMessage.Promote _, FollowMessage.Depose _ -> true;
+      case FollowMessage.Promote _, FollowMessage.Depose _, FollowMessage.KnownClusters _ -> true;
       case AskVouch _, Vouch _, AskLatest _, Latest _ -> true;
       default -> false;
     };

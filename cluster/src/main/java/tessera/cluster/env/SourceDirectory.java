@@ -73,6 +73,14 @@ public final class SourceDirectory {
         .filter(_ -> recordedByClusterId == self.store().identity().clusterId());
   }
 
+  /** In a follower: the cluster that has the writes now, if its source has handed over to that. */
+  public Optional<Long> otherHeirId() {
+    return self.deposition()
+        .heirId()
+        .filter(_ -> self.follows())
+        .filter(id -> recorded().filter(own -> own.clusterId() == id).isEmpty());
+  }
+
   public List<Member> members(GroupId group) {
     return members.stream().filter(node -> node.group().equals(group)).toList();
   }

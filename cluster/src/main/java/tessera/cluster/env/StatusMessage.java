@@ -52,6 +52,7 @@ public sealed interface StatusMessage extends Message {
    * @param unheard the nodes to which its link has failed, and standbys that do not answer it
    * @param rounds those of its log, if they were asked for and that is sound
    * @param unusableLog its log, if no takeover can adopt that
+   * @param sharesHistory true if its identity says that another cluster has this one's history
    */
   @JsonTypeName("Opinion")
   record NodeReport(
@@ -75,7 +76,8 @@ public sealed interface StatusMessage extends Message {
       @Nullable Long proposedRevision,
       List<String> unheard,
       @Nullable RoundHistory rounds,
-      @Nullable UnusableLog unusableLog)
+      @Nullable UnusableLog unusableLog,
+      @Nullable Boolean sharesHistory)
       implements StatusMessage {
 
     /** Those of the nodes that can be counted on to answer a fence. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -49,7 +50,7 @@ public final class ClusterLink {
   private final SourceAddresses addresses;
   private final Promoter promoter;
   private final Deposer deposer;
-  private final FollowerWatch watch;
+  private final ClusterWatch watch;
   private final Map<SourceStream, StreamPuller> pullers = new LinkedHashMap<>();
   private volatile Optional<Heir> heir = Optional.empty();
 
@@ -60,9 +61,9 @@ public final class ClusterLink {
     this.exporter = exporter;
     this.vouches = new SourceVouches(context);
     this.addresses = new SourceAddresses(context, this::describe);
-    this.watch = new FollowerWatch(self);
     var recorder = new TurnRecorder(context);
     this.promoter = new Promoter(context, this::promotion, this::describe, recorder);
+    this.watch = new ClusterWatch(context, promoter, this::describe);
     this.deposer = new Deposer(self, this::promotion, this::describe, recorder);
   }
 
@@ -93,6 +94,7 @@ public final class ClusterLink {
       case FollowMessage.AskTurn ask -> promoter.onAskTurn(from, ask);
       case FollowMessage.Released news -> promoter.onReleased(news);
       case FollowMessage.Follower news -> watch.onFollower(from, news);
+      case FollowMessage.Account account -> watch.onAccount(from, account);
       case FollowMessage.AskIfDeposed ask -> onAskIfDeposed(ask);
       case FollowMessage.Depose news -> deposer.onForeignDepose(news);
       case FollowMessage.Deposed answer -> deposer.onDeposed(from, answer);
@@ -123,8 +125,19 @@ public final class ClusterLink {
   }
 
   /** See {@link tessera.cluster.api.Service#promote}. */
-  public void promote(PromotionTerms terms, CompletableFuture<Promoted> result) {
-    new PromoteRequest(context, terms, result).start();
+  public void promote(
+      PromotionTerms terms, OptionalLong givenUpId, CompletableFuture<Promoted> result) {
+    new PromoteRequest(context, terms, givenUpId, result).start();
+  }
+
+  /** See {@link tessera.cluster.api.Service#removeCluster}. Throws a {@link Refusal}. */
+  public long removeCluster(long clusterId) {
+    watch.remove(clusterId);
+    return clusterId;
+  }
+
+  public void onKnownClusters(FollowMessage.KnownClusters news) {
+    watch.onKnownClusters(news);
   }
 
   public void onDepose(FollowMessage.Depose news) {
@@ -132,6 +145,7 @@ public final class ClusterLink {
   }
 
   public void onAskIfDeposed(FollowMessage.AskIfDeposed ask) {
+    watch.onAsk(ask);
     deposer.onAsk(ask);
   }
 
@@ -178,6 +192,7 @@ public final class ClusterLink {
   }
 
   public void onCommit() {
+    watch.noteOwnPlace();
     exporter.feedAll();
     if (self.follows()) {
       vouches.takeReached();
@@ -229,7 +244,7 @@ public final class ClusterLink {
     return roleState.get().role() == Role.PRIMARY
         && self.group().ordersWrites()
         && !self.follows()
-        && !self.deposition().hasHappened()
+        && !self.deposition().isDisplaced()
         && context.freshness().lagNanos() < UNCONFIRMED.toNanos();
   }
 

@@ -16,6 +16,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
 import tessera.store.follow.Promotion;
 import tessera.store.id.Lineage;
+import tessera.store.id.Ownership;
 import tessera.store.id.Succession.Rival;
 
 /**
@@ -55,7 +56,9 @@ final class Deposer {
   }
 
   void tick() {
-    self.deposition().unlogged().ifPresent(this::yieldTo);
+    if (self.deposition().isDisplaced()) {
+      yieldTo(self.deposition().otherOwner());
+    }
     List<Rival> rivals = rivals().stream().flatMap(rival -> chainFrom(rival).stream()).toList();
     if (!rivals.isEmpty() && isOwnersPrimary() && telling.isDue()) {
       rivals.forEach(this::tell);
@@ -69,13 +72,22 @@ final class Deposer {
   void onAsk(FollowMessage.AskIfDeposed ask) {
     boolean wasLeftBehind =
         ask.historyId() == self.store().lineage().succession().parentId()
-            || rivals().stream().anyMatch(rival -> rival.clusterId() == ask.clusterId());
+            || rivals().stream().anyMatch(rival -> rival.clusterId() == ask.clusterId())
+            || isOfAnEarlierHistory(ask.clusterId());
     if (wasLeftBehind && isOwnersPrimary()) {
       tell(new Rival(ask.clusterId(), List.of(ask.replyTo())));
     } else if (wasLeftBehind && !ask.wasPassedOn()) {
       Optional<Member> owner = self.follows() ? self.source().primary() : self.primary();
       owner.ifPresent(node -> self.send(node, ask.passedOn()));
     }
+  }
+
+  private boolean isOfAnEarlierHistory(long clusterId) {
+    return self.store()
+        .followers()
+        .find(clusterId)
+        .filter(known -> !known.mayBeIn(self.store().historyId()))
+        .isPresent();
   }
 
   private boolean isOwnersPrimary() {
@@ -97,12 +109,17 @@ final class Deposer {
   }
 
   void onDepose(FollowMessage.Depose news) {
-    self.deposition().hear(news);
     Lineage lineage = self.store().lineage();
-    if (lineage.takesWrites() && lineage.outranks(news.lineage())) {
+    var winner = Ownership.of(news.winner().clusterId(), news.lineage());
+    long ownId = self.store().identity().clusterId();
+    if (winner.outranks(ownId, lineage)) {
+      self.deposition().hear(winner);
+    }
+    boolean ranksHigher = Ownership.of(ownId, lineage).outranks(winner.ownerId(), news.lineage());
+    if (lineage.takesWrites() && ranksHigher) {
       challenger = new Rival(news.winner().clusterId(), news.winner().peers());
     } else if (lineage.role() != Lineage.Role.DEPOSED) {
-      yieldTo(news);
+      yieldTo(winner);
     } else if (promotion.get().isPresent()) {
       Runnable answer =
           () ->
@@ -178,8 +195,8 @@ final class Deposer {
     return wasFollowing || wasForcedUnseen;
   }
 
-  private void yieldTo(FollowMessage.Depose news) {
-    promotion.get().ifPresent(side -> side.forced().yieldTo(news.lineage()));
+  private void yieldTo(Ownership winner) {
+    promotion.get().ifPresent(side -> side.forced().yieldTo(winner));
   }
 
   private boolean isRecorded() {

@@ -1,7 +1,10 @@
 package tessera.cluster.follow;
 
 import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Promoted;
 import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.env.Deposition;
@@ -12,6 +15,7 @@ import tessera.index.Refusal;
 import tessera.store.follow.Promotion;
 import tessera.store.id.Lineage;
 import tessera.store.id.Succession;
+import tessera.store.id.Succession.Rival;
 
 /** On any node: urges its primary to take the writes over, until it has or some seconds are up. */
 final class PromoteRequest {
@@ -23,6 +27,7 @@ final class PromoteRequest {
   private final NodeContext context;
   private final LocalNode self;
   private final PromotionTerms terms;
+  private final @Nullable Long givenUpId;
   private final CompletableFuture<Promoted> result;
   private final long sinceNanos;
   private long followedAtNanos;
@@ -30,10 +35,15 @@ final class PromoteRequest {
   /** The last that it had as a follower. */
   private long lagNanos = Long.MAX_VALUE;
 
-  PromoteRequest(NodeContext context, PromotionTerms terms, CompletableFuture<Promoted> result) {
+  PromoteRequest(
+      NodeContext context,
+      PromotionTerms terms,
+      OptionalLong givenUpId,
+      CompletableFuture<Promoted> result) {
     this.context = context;
     this.self = context.self();
     this.terms = terms;
+    this.givenUpId = givenUpId.isPresent() ? Long.valueOf(givenUpId.getAsLong()) : null;
     this.result = result;
     this.sinceNanos = self.loop().elapsedNanos();
     this.followedAtNanos = sinceNanos - FOR_DEPOSING.toNanos();
@@ -56,8 +66,11 @@ final class PromoteRequest {
     boolean dropsRivals = hasRivals && terms == PromotionTerms.SOURCE_IS_GONE;
     boolean awaitsRivals = hasRivals && now - followedAtNanos < FOR_DEPOSING.toNanos();
     boolean isOverdue = now - sinceNanos >= PATIENCE.toNanos();
+    Optional<Long> heir = self.source().otherHeirId().filter(id -> !id.equals(givenUpId));
     if (self.deposition().hasHappened()) {
       refuse(Deposition.NOTICE);
+    } else if (heir.isPresent()) {
+      refuse(objectionTo(heir.get()));
     } else if (isOwnerSince(lineage, now) && !dropsRivals && (isOverdue || !awaitsRivals)) {
       result.complete(describe(lineage));
     } else if (isOverdue) {
@@ -69,11 +82,18 @@ final class PromoteRequest {
         lagNanos = context.commonSeq().lagNanos();
       }
       if (lineage.follows() || dropsRivals) {
-        var command = new FollowMessage.Promote(lineage.timeline(), terms);
+        var command = new FollowMessage.Promote(lineage.timeline(), terms, givenUpId);
         self.directory().primary().ifPresent(primary -> self.send(primary, command));
       }
       self.loop().schedule(Promoter.REPEAT, this::step);
     }
+  }
+
+  private String objectionTo(long heirId) {
+    return "this cluster's source has handed over to cluster %d, which %s, and whose writes this one lacks. Use that cluster, or make a new follower of it; to go on without its writes, add --accept-data-loss --give-up %1$d"
+        .formatted(
+            heirId,
+            self.clusterLeases().silent().contains(heirId) ? "does not answer" : "is running");
   }
 
   /** A node that is cut off may still think its cluster the owner. */
@@ -93,7 +113,10 @@ final class PromoteRequest {
         lineage.timeline(),
         self.store().historyId(),
         last.count() > 0 && last.timeline() == lineage.timeline()
-            ? new Promoted.Loss(last.sharedSeq(), behindMillis, last.rivals().isEmpty())
+            ? new Promoted.Loss(
+                last.sharedSeq(),
+                behindMillis,
+                last.rivals().stream().map(Rival::clusterId).toList())
             : null);
   }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.IntervalTimer;
@@ -13,7 +14,9 @@ import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
 import tessera.cluster.role.NodeContext;
+import tessera.store.follow.KnownCluster;
 import tessera.store.follow.Promotion;
+import tessera.store.id.Epoch;
 import tessera.store.id.Lineage;
 import tessera.store.id.Succession.Rival;
 
@@ -34,6 +37,9 @@ final class Promoter {
   /** For how long a command that accepts a loss first tries without one. */
   private static final Duration BEFORE_FORCE = Duration.ofSeconds(5);
 
+  /** By so much a lease ends earlier than a promotion can be forced, for clocks that differ. */
+  private static final Duration LEASE_MARGIN = Duration.ofSeconds(1);
+
   private final NodeContext context;
   private final LocalNode self;
   private final Supplier<Optional<Promotion>> promotion;
@@ -48,6 +54,7 @@ final class Promoter {
   private OptionalLong urgedSinceNanos = OptionalLong.empty();
 
   private long urgedAtNanos;
+  private Epoch urgedIn = Epoch.NONE;
 
   /** {@code own} describes this cluster to one that is to follow it. */
   Promoter(
@@ -65,12 +72,14 @@ final class Promoter {
 
   void onPromote(FollowMessage.Promote command) {
     Lineage lineage = self.store().lineage();
-    if (command.timeline() != lineage.timeline()) {
+    Optional<Long> heir = self.source().otherHeirId();
+    if (command.timeline() != lineage.timeline()
+        || (heir.isPresent() && !heir.get().equals(command.givenUpId()))) {
       return;
     }
     wantedAt = OptionalLong.of(self.now());
     if (command.terms() != PromotionTerms.PLANNED && lineage.follows() && hasUrgedLongEnough()) {
-      promotion.get().ifPresent(side -> side.forced().take(self.newClusterId(), source(lineage)));
+      promotion.get().ifPresent(side -> side.forced().take(self.newClusterId(), others(lineage)));
     } else if (command.terms() == PromotionTerms.SOURCE_IS_GONE) {
       promotion
           .get()
@@ -88,11 +97,44 @@ final class Promoter {
    */
   private boolean hasUrgedLongEnough() {
     long now = self.loop().elapsedNanos();
-    if (urgedSinceNanos.isEmpty() || now - urgedAtNanos > URGED.toNanos()) {
+    if (!isUrged(now)) {
       urgedSinceNanos = OptionalLong.of(now);
+      urgedIn = self.epoch();
     }
     urgedAtNanos = now;
     return now - urgedSinceNanos.getAsLong() >= BEFORE_FORCE.toNanos();
+  }
+
+  /** Each primary counts for itself, since it does not know which leases the last one gave. */
+  private boolean isUrged(long nowNanos) {
+    return urgedSinceNanos.isPresent()
+        && urgedIn.equals(self.epoch())
+        && nowNanos - urgedAtNanos <= URGED.toNanos();
+  }
+
+  /**
+   * On the primary: a time, which may be none, within which no promotion is forced. A successor
+   * begins to count only after this primary was last confirmed.
+   */
+  Optional<Duration> leastTimeToForce() {
+    long now = self.loop().elapsedNanos();
+    long urgedNanos = isUrged(now) ? now - urgedSinceNanos.getAsLong() : 0;
+    long goneNanos = Math.max(urgedNanos, context.freshness().lagNanos());
+    return promotion
+        .get()
+        .filter(side -> self.group().ordersWrites() && side.isSettled())
+        .map(
+            _ ->
+                Duration.ofNanos(
+                    Math.max(0, BEFORE_FORCE.minus(LEASE_MARGIN).toNanos() - goneNanos)));
+  }
+
+  /** Any of the source's other followers can have been promoted too. */
+  private List<Rival> others(Lineage lineage) {
+    return Stream.concat(
+            Stream.of(source(lineage)),
+            self.clusterLeases().ofThisHistory().stream().map(KnownCluster::asRival))
+        .toList();
   }
 
   /** An old owner learns where its heir is only as it records its release. */
@@ -100,6 +142,7 @@ final class Promoter {
     return self.source()
         .recorded()
         .map(known -> new Rival(known.clusterId(), self.source().peersOf(known)))
+        .or(() -> self.store().followers().find(lineage.heir()).map(KnownCluster::asRival))
         .orElse(new Rival(lineage.heir(), List.of()));
   }
 

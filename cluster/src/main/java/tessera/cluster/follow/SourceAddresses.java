@@ -16,7 +16,7 @@ import tessera.store.id.GroupId;
 /**
  * On a follower's primary: keeps the source's addresses current in the coordinators' record. A node
  * that starts has no others, and the source may since have replaced every machine. It also tells
- * the source's {@link FollowerWatch} this cluster's addresses.
+ * the source's {@link ClusterWatch} this cluster's addresses.
  */
 final class SourceAddresses {
   private final CoordinatorClient coordination;

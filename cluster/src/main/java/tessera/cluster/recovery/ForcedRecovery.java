@@ -313,7 +313,7 @@ public final class ForcedRecovery {
             : "try again, or" + elsewhere.substring(1);
     if (best.getValue().trouble() != null) {
       return best.getKey().equals(self.member()) && roleState.get() instanceof Repairing
-          ? objectionToSalvage()
+          ? objectionToSalvage(nodeReports)
           : Optional.of(
               describe(best)
                   + ", and has the best log"
@@ -333,6 +333,15 @@ public final class ForcedRecovery {
       return Optional.of("nothing would be left of this log, so " + EMPTY_THE_GROUP);
     }
     LogId end = context.coordination().worthOf(best.getValue());
+    if (end.equals(LogId.START)
+        && sharesHistory(nodeReports)
+        && self.source().recorded().isEmpty()) {
+      return Optional.of(
+          "every node that runs is empty, and this cluster has shared its history with another, which its coordinators do not name. If that takes the writes, make a new follower of it"
+              + OR_NEW_CLUSTER
+              + " and "
+              + option(Stream.of(EVERYTHING)));
+    }
     if (end.equals(LogId.START) && !mayGiveUp.contains(EVERYTHING)) {
       return Optional.of(
           "every node that runs is empty. Start one that has data, or restore a backup; to go on with no listings, add "
@@ -351,7 +360,13 @@ public final class ForcedRecovery {
     return Optional.empty();
   }
 
-  private Optional<String> objectionToSalvage() {
+  /** The log and the coordinators' record may both have lost that. */
+  private boolean sharesHistory(Map<Member, NodeReport> nodeReports) {
+    return !self.group().isPartitioned()
+        && nodeReports.values().stream().anyMatch(each -> each.sharesHistory() != null);
+  }
+
+  private Optional<String> objectionToSalvage(Map<Member, NodeReport> nodeReports) {
     List<Blob> lost = self.store().recovery().repairs().wanted();
     if (lost.isEmpty()) {
       return Optional.of("this node is still checking its files");
@@ -362,9 +377,9 @@ public final class ForcedRecovery {
           "no node that runs has a sound copy of %s. Bring back a node that has one; or %s"
               .formatted(lost.stream().map(Blob::name).toList(), EMPTY_THE_GROUP));
     }
-    // A record that was lost and made again may not name the source.
+    // An identity that 0.6.0 has left says nothing, but what is left of the log may.
     boolean wasRefused = tries > 0 && self.store().recovery().isHistoryShared();
-    if (wasRefused || (!self.group().isPartitioned() && self.source().recorded().isPresent())) {
+    if (wasRefused || sharesHistory(nodeReports)) {
       // What is left would own a history of its own, whichever cluster has the writes.
       return Optional.of(
           "no node that runs has a sound copy of %s. Bring back a node that has one. This cluster has or has had a source, so it cannot give that up under its id. If another cluster takes the writes, make a new follower of that%s and %s"

@@ -171,8 +171,19 @@ public final class WriteAdmission {
     writer()
         .ifPresentOrElse(
             open ->
-                open.settle(request.key(), outcome -> reply.accept(answer(request.id(), outcome))),
+                open.settle(
+                    request.key(),
+                    outcome -> reply.accept(answer(request.id(), asFarAsKnown(outcome)))),
             () -> reply.accept(new Bounced(request.id())));
+  }
+
+  /** A silent follower may have been promoted by force, and have applied a try. */
+  private WriteOutcome asFarAsKnown(WriteOutcome settlement) {
+    return settlement instanceof WriteOutcome.Refused refused
+            && refused.remembered() != null
+            && !self.clusterLeases().silent().isEmpty()
+        ? new WriteOutcome.Refused(refused.code(), refused.detail(), refused.remembered(), 0L)
+        : settlement;
   }
 
   /** So may offsets be raised. */
@@ -293,7 +304,8 @@ public final class WriteAdmission {
     return primary
         .get()
         .flatMap(Primary::writer)
-        .filter(_ -> self.store().lineage().takesWrites() && !self.deposition().hasHappened())
+        .filter(_ -> self.store().lineage().takesWrites() && !self.deposition().isDisplaced())
+        .filter(_ -> self.clusterLeases().hasAskedAll())
         .filter(open -> open.promotion().filter(Promotion::holdsWrites).isEmpty());
   }
 

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Caller;
 import tessera.cluster.secrets.ApiKey;
+import tessera.index.Refusal;
 
 /** One request, and the means to answer it once. Tasks run on its event loop. */
 public final class Exchange implements Requester {
@@ -164,6 +166,18 @@ public final class Exchange implements Requester {
   /** Whether the request would still be let in, as it is not once its key has been revoked. */
   public boolean isStillAdmitted() {
     return endpoint.guard().refusalOf(this) == null;
+  }
+
+  /**
+   * A request is let in by its head, and since then its cluster may have been promoted by force, or
+   * its key revoked. A repeat of it learns which.
+   */
+  public Optional<Refusal> refusalIfShutOut() {
+    return isStillAdmitted()
+        ? Optional.empty()
+        : Optional.of(
+            Refusal.Code.UNAVAILABLE.because(
+                "this node's cluster id or keys have changed since the request began; it was not applied"));
   }
 
   /**

@@ -117,7 +117,7 @@ final class WaitingClient implements Caller {
               "this node stood still while it had the request, which may be out of date"
                   + NOT_APPLIED));
     }
-    return overdue();
+    return exchange.refusalIfShutOut().or(this::overdue);
   }
 
   private Optional<Refusal> overdue() {

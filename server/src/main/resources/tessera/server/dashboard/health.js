@@ -43,6 +43,9 @@ export function judge(cluster, status, troubles) {
   if (following && "deposed_after_seq" in following) {
     return [`Deposed by its follower after seq ${following.deposed_after_seq}`, "bad"];
   }
+  if (following && "heir" in following) {
+    return [`Its source has handed over to cluster ${following.heir}`, "bad"];
+  }
   if (following && !status.serving) {
     return [following.copying ? "Copying its source" : following.source_primary ? "Catching up with its source" : "Its source does not answer", "bad"];
   }

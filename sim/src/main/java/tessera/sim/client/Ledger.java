@@ -144,6 +144,9 @@ public final class Ledger {
               if (outcome instanceof WriteOutcome.Refused(_, _, Boolean remembered, Long keptMillis)
                   && remembered != null
                   && (keptMillis == null || ageMillis <= keptMillis)) {
+                if (entry.token != null) {
+                  throw new Violation("%s was saved, and then settled as never applied", entry.key);
+                }
                 entry.deniedIn = through.store().historyId();
               }
             },

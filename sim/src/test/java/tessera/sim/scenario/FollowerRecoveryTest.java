@@ -1,11 +1,13 @@
 package tessera.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +22,13 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedCoordinator.Fate;
 import tessera.sim.world.SimulatedDisk.Backup;
+import tessera.store.env.Disk;
 import tessera.store.id.Lineage.Role;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.log.Edit;
+import tessera.store.log.LogRecord;
+import tessera.store.write.WriteOutcome;
 
 /** A forced recovery on either side, of clusters with one partition, which can lose anything. */
 class FollowerRecoveryTest extends FollowerScenario {
@@ -164,16 +169,7 @@ class FollowerRecoveryTest extends FollowerScenario {
   void norDoesOneThatHasLostItsCheckpoints() {
     startBoth();
     var _ = largeFileOf(follower);
-    follower.leaveFaultModel();
-    follower.machines().forEach(Machine::kill);
-    for (Machine each : follower.machines()) {
-      each.disk().list().stream()
-          .filter(name -> name.startsWith("checkpoint-"))
-          .toList()
-          .forEach(each.disk()::delete);
-    }
-    follower.machines().forEach(Machine::start);
-    follower.runFor(A_WHILE);
+    loseCheckpointsOf(follower);
 
     assertNoSalvage(follower, Set.of("checkpoint", "catalogue"));
 
@@ -184,17 +180,99 @@ class FollowerRecoveryTest extends FollowerScenario {
   void norDoesOneWhoseCoordinatorsHaveForgottenItsSource() {
     startBoth();
     String file = largeFileOf(follower);
-    follower.leaveFaultModel();
-    follower.machines().forEach(Machine::kill);
-    follower.coordinator().loseAll();
-    follower.machines().forEach(Machine::start);
-    follower.runFor(ofSeconds(40));
+    loseCoordinatorsOf(follower);
     Set<String> lost = lose(follower, file);
 
     assertNoSalvage(follower, lost);
 
     assertThat(follower.machines()).noneMatch(Machine::isServing);
     saveBatch();
+  }
+
+  /** What is left of its log is from before the fence, and so is an owner's. */
+  @Test
+  void norDoesAnOldSourceThatHasLostItsCoordinatorsAndAnEarlyRecord() {
+    startBoth();
+    cluster.save("early");
+    LogRecord early = p.store().log().read(p.store().log().last().position());
+    saveBatch();
+    promote();
+    loseCoordinatorsOf(follower);
+    follower.machines().forEach(Machine::kill);
+    follower.machines().forEach(each -> damage(each, early));
+    follower.machines().forEach(Machine::start);
+    follower.runFor(A_WHILE);
+
+    assertNoSalvage(follower, Set.of("log", "record-" + early.id().position().value()));
+    saveBatch();
+  }
+
+  @Test
+  void norDoesAFollowerThatHasLostItsCoordinatorsAndItsWholeCatalogue() {
+    startBoth();
+    var _ = largeFileOf(follower);
+    loseCoordinatorsOf(follower);
+    loseCheckpointsOf(follower);
+
+    assertNoSalvage(follower, Set.of("checkpoint", "catalogue"));
+    assertThat(follower.machines()).noneMatch(Machine::isServing);
+  }
+
+  /** The nodes that are asked have never heard of the promotion, but the heir tells them. */
+  @Test
+  void anOldSourceWhoseDisksAreAllOldYieldsToItsHeir() {
+    startBoth();
+    Map<Machine, Backup> old = backUp(cluster);
+    promote();
+    saveBatch();
+    follower.leaveFaultModel();
+    old.forEach(Machine::rollBack);
+    follower.coordinator().loseAll();
+
+    follower.machines().forEach(Machine::start);
+    for (int i = 0; i < 40; i++) {
+      assertThat(follower.await(follower.put(p, W)))
+          .as("a write of the old source")
+          .isInstanceOf(WriteOutcome.Refused.class);
+    }
+
+    assertThat(follower.isDeposed()).as("the old source is deposed").isTrue();
+    saveBatch();
+  }
+
+  private static void loseCoordinatorsOf(Cluster side) {
+    side.leaveFaultModel();
+    side.machines().forEach(Machine::kill);
+    side.coordinator().loseAll();
+    side.machines().forEach(Machine::start);
+    side.runFor(ofSeconds(40));
+  }
+
+  private static void loseCheckpointsOf(Cluster side) {
+    side.leaveFaultModel();
+    side.machines().forEach(Machine::kill);
+    for (Machine each : side.machines()) {
+      each.disk().list().stream()
+          .filter(name -> name.startsWith("checkpoint-"))
+          .toList()
+          .forEach(each.disk()::delete);
+    }
+    side.machines().forEach(Machine::start);
+    side.runFor(A_WHILE);
+  }
+
+  private static void damage(Machine node, LogRecord record) {
+    String wanted = new String(record.bytes(), ISO_8859_1);
+    for (String name : node.disk().list()) {
+      try (Disk.File file = node.disk().open(name).orElseThrow()) {
+        byte[] bytes = new byte[Math.toIntExact(file.length())];
+        file.read(0, MemorySegment.ofArray(bytes));
+        int at = new String(bytes, ISO_8859_1).indexOf(wanted);
+        if (at >= 0) {
+          node.flipByte(name, at + wanted.length() / 2);
+        }
+      }
+    }
   }
 
   @Test

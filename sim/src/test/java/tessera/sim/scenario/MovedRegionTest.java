@@ -101,11 +101,9 @@ class MovedRegionTest extends FollowerScenario {
   }
 
   @Test
-  void aSourceAsksOnlyASilentFollowerAndNeverWaitsForIt() {
+  void aSourceWritesWithoutAFollowerThatItCannotReach() {
     startBoth();
     List<Packet> asks = watch(across(AskIfDeposed.class).and(Cluster.sentBy(p)));
-    cluster.runFor(ofSeconds(5));
-    assertThat(asks).isEmpty();
 
     follower.machines().forEach(Machine::cutPower);
     cluster.machines().forEach(Machine::restart);

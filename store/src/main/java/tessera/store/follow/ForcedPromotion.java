@@ -1,6 +1,7 @@
 package tessera.store.follow;
 
-import tessera.store.id.Lineage;
+import java.util.List;
+import tessera.store.id.Ownership;
 import tessera.store.id.Succession.Rival;
 
 /**
@@ -9,10 +10,10 @@ import tessera.store.id.Succession.Rival;
  */
 public interface ForcedPromotion {
   /** On a follower: takes the writes over from its last round on, in a history with this id. */
-  void take(long historyId, Rival source);
+  void take(long historyId, List<Rival> others);
 
-  /** Takes no writes ever again, if the owner that has this lineage outranks it. */
-  void yieldTo(Lineage winner);
+  /** Takes no writes ever again, if that owner {@linkplain Ownership#displaces displaces} it. */
+  void yieldTo(Ownership winner);
 
   /** On an owner: this rival takes no more writes. */
   void dropRival(long clusterId);

@@ -39,6 +39,9 @@ public interface Promotion {
   /** On a follower: takes over, if this is the release of the fence that it holds. */
   void onRelease(Lineage release);
 
+  /** Whether it is at work, and has logged no change of role that is not yet committed. */
+  boolean isSettled();
+
   ForcedPromotion forced();
 
   /** Whether it refuses writes for a promotion, so that they had better wait. */

@@ -86,11 +86,9 @@ public record Lineage(
         role, historyIdOr(id), timeline, epochOffset, turn, heir, sourcePartitions, succession);
   }
 
-  /** Whether a cluster with that lineage must yield to this owner. Of two, at most one must. */
-  public boolean outranks(Lineage other) {
-    return succession.count() == other.succession.count()
-        ? historyId > other.historyId
-        : succession.count() > other.succession.count();
+  /** Whether its cluster follows, has followed or has been fenced. */
+  public boolean isShared() {
+    return !takesWrites() || historyId != 0;
   }
 
   public static Lineage read(DataInput in) throws IOException {

@@ -12,11 +12,14 @@ import tessera.store.file.ValueLayouts;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
 import tessera.store.id.LogPosition;
+import tessera.store.id.Ownership;
+import tessera.store.identity.DurableMaximum.Place;
 import tessera.store.identity.FallbackMarker.EarlierLog;
 import tessera.store.space.DiskSpace;
 
 /**
- * The file {@code identity}: the cluster id, the group, the disk id and the promised epoch.
+ * The file {@code identity}: the cluster id, the group, the disk id, the promised epoch, and the
+ * last other cluster that is known to have taken the writes.
  *
  * <p>It holds the same {@link HeaderFormat} at offsets 0 and 4096. A change overwrites and syncs
  * the first and then the second, so it needs no room, survives being torn, and once made cannot be
@@ -34,10 +37,12 @@ public final class IdentityFile {
   private static final HeaderFormat ANCESTOR = new HeaderFormat(0x4e415354, 1, 1); // "TSAN"
   private static final HeaderFormat PRIMARY_FENCE = new HeaderFormat(0x46505354, 1, 2); // "TSPF"
   private static final HeaderFormat REVISION = new HeaderFormat(0x56525354, 1, 2); // "TSRV"
+  private static final HeaderFormat OTHER_OWNER = new HeaderFormat(0x574f5354, 1, 8); // "TSOW"
 
   // One in the block of each slot, so they outlast what a slot does, and writing needs no room.
   private static final List<Integer> PRIMARY_FENCE_OFFSETS = List.of(384, 4608);
   private static final List<Integer> REVISION_OFFSETS = List.of(1536, 5120);
+  private static final List<Integer> OTHER_OWNER_OFFSETS = List.of(2048, 5632);
 
   private static final int SPARE_BYTE = 192;
   private static final int ANCESTOR_OFFSET = 320;
@@ -49,8 +54,9 @@ public final class IdentityFile {
   private final FileSyncer syncer;
   private final LogMarker logMarker;
   private final FallbackMarker fallback;
-  private final DurableCounter primaryFence;
-  private final DurableCounter proposedRevision;
+  private final DurableMaximum<Long> primaryFence;
+  private final DurableMaximum<Long> proposedRevision;
+  private final DurableMaximum<Ownership> otherOwner;
   private volatile long clusterId;
   private volatile GroupId group = GroupId.SOLE;
   private long diskId;
@@ -73,14 +79,21 @@ public final class IdentityFile {
       ancestorId = ANCESTOR.decodeAt(file, ANCESTOR_OFFSET).map(values -> values[0]).orElse(0L);
       logMarker = new LogMarker(file, syncer, diskId);
       fallback = new FallbackMarker(file, syncer);
-      primaryFence =
-          new DurableCounter(file, syncer, PRIMARY_FENCE, PRIMARY_FENCE_OFFSETS, clusterId);
-      proposedRevision =
-          new DurableCounter(file, syncer, REVISION, REVISION_OFFSETS, promised.value());
+      primaryFence = open(Place.ofNumber(PRIMARY_FENCE, PRIMARY_FENCE_OFFSETS), clusterId);
+      proposedRevision = open(Place.ofNumber(REVISION, REVISION_OFFSETS), promised.value());
+      otherOwner =
+          open(
+              new Place<>(
+                  OTHER_OWNER, OTHER_OWNER_OFFSETS, Ownership::toNumbers, Ownership::ofNumbers),
+              clusterId);
     } catch (RuntimeException failure) {
       file.close();
       throw failure;
     }
+  }
+
+  private <T> DurableMaximum<T> open(Place<T> place, long scope) {
+    return new DurableMaximum<>(file, syncer, place, scope);
   }
 
   /** Any thread. */
@@ -118,21 +131,32 @@ public final class IdentityFile {
 
   /** A new cluster counts its own epochs, so it starts with no such promise. */
   public Epoch oldestPrimary() {
-    return new Epoch(primaryFence.valueIn(clusterId));
+    return new Epoch(primaryFence.valueIn(clusterId).orElse(0L));
   }
 
   public void fencePrimariesBefore(Epoch epoch) {
-    primaryFence.raise(clusterId, epoch.value());
+    if (epoch.isAfter(oldestPrimary())) {
+      primaryFence.raise(clusterId, epoch.value());
+    }
+  }
+
+  /** A new cluster shares its history with no other, so it starts with none. Any thread. */
+  public Optional<Ownership> otherOwner() {
+    return otherOwner.valueIn(clusterId);
+  }
+
+  public void noteOtherOwner(Ownership news) {
+    otherOwner.raiseEvenIfFull(clusterId, news);
   }
 
   /** The last revision of the roster that this node has proposed in the promised epoch, or 0. */
   public long proposedRevision() {
-    return proposedRevision.valueIn(promised.value());
+    return proposedRevision.valueIn(promised.value()).orElse(0L);
   }
 
   /** Does nothing if that epoch is over. Any thread. */
   public synchronized void noteProposal(Epoch epoch, long revision) {
-    if (epoch.equals(promised)) {
+    if (epoch.equals(promised) && revision > 0) {
       proposedRevision.raise(epoch.value(), revision);
     }
   }

@@ -7,7 +7,6 @@ import tessera.store.checkpoint.CheckpointCodec;
 import tessera.store.file.Extent;
 import tessera.store.id.Epoch;
 import tessera.store.id.GroupId;
-import tessera.store.id.Lineage;
 import tessera.store.id.LogId;
 import tessera.store.id.LogPosition;
 import tessera.store.keys.KeyLosses;
@@ -49,8 +48,7 @@ public final class Salvage implements ReplayParts {
    */
   public Manifest from(Manifest checkpoint, Epoch epoch, GroupId group, boolean isNewCluster) {
     Manifest left = Replay.applyRest(checkpoint, log, this);
-    Lineage lineage = left.log().following().lineage();
-    boolean isShared = !lineage.takesWrites() || lineage.historyId() != 0;
+    boolean isShared = left.log().following().lineage().isShared();
     if (isShared && !isNewCluster && !group.isPartitioned()) {
       throw new SharedHistoryException();
     }

@@ -2,7 +2,9 @@ package tessera.store.write.copy;
 
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import tessera.store.context.StoreContext;
 import tessera.store.follow.ForcedPromotion;
 import tessera.store.id.Epoch;
 import tessera.store.id.Lineage;
+import tessera.store.id.Ownership;
 import tessera.store.id.Succession;
 import tessera.store.id.Succession.Rival;
 import tessera.store.log.SeqJump;
@@ -30,7 +33,7 @@ final class ForcedTurns implements ForcedPromotion {
 
   private long heldSinceNanos;
   private long mayHoldNanos;
-  private @Nullable Lineage winner;
+  private @Nullable Ownership winner;
 
   ForcedTurns(StoreContext context, LogTail tail, long clusterId, TurnLog turns) {
     this.context = context;
@@ -41,22 +44,24 @@ final class ForcedTurns implements ForcedPromotion {
   }
 
   @Override
-  public void take(long historyId, Rival source) {
+  public void take(long historyId, List<Rival> others) {
     Lineage own = lineage();
     boolean isWhole = own.role() == Lineage.Role.FOLLOWING || own.role() == Lineage.Role.RELAYING;
     if (!isWhole || !turns.isSettled() || !turns.mayLog()) {
       return;
     }
     long timeline = own.timeline() + 1;
+    Map<Long, Rival> rivals = new LinkedHashMap<>();
+    Stream.concat(others.stream(), own.succession().rivals().stream())
+        .filter(rival -> rival.clusterId() != clusterId)
+        .forEach(rival -> rivals.putIfAbsent(rival.clusterId(), rival));
     var succession =
         new Succession(
             own.succession().count() + 1,
             timeline,
             own.historyIdOr(clusterId),
             tail.staged().seq(),
-            Stream.concat(own.succession().rivals().stream(), Stream.of(source))
-                .filter(rival -> rival.clusterId() != clusterId)
-                .toList());
+            List.copyOf(rivals.values()));
     long offset = offsetTo(SeqJump.forcedAfter(lastTokenEpoch()));
     turns.log(
         new Lineage(
@@ -64,8 +69,8 @@ final class ForcedTurns implements ForcedPromotion {
   }
 
   @Override
-  public void yieldTo(Lineage other) {
-    if (other.outranks(lineage())) {
+  public void yieldTo(Ownership other) {
+    if (lineage().role() != Lineage.Role.DEPOSED && other.displaces(clusterId, lineage())) {
       winner = other;
       advance();
     }
@@ -94,7 +99,7 @@ final class ForcedTurns implements ForcedPromotion {
     Lineage own = lineage();
     long now = context.jobs().nanos();
     if (winner != null) {
-      if (own.role() == Lineage.Role.DEPOSED || !winner.outranks(own)) {
+      if (own.role() == Lineage.Role.DEPOSED || !winner.displaces(clusterId, own)) {
         winner = null;
       } else if (own.takesWrites() ? turns.drain() : turns.mayLog()) {
         depose(own, winner);
@@ -108,7 +113,12 @@ final class ForcedTurns implements ForcedPromotion {
   }
 
   /** It keeps its own history, with all its seqs, and the sign that another was the owner. */
-  private void depose(Lineage own, Lineage by) {
+  private void depose(Lineage own, Ownership by) {
+    // A log that has lost its release cannot tell how much it shares with its heir.
+    Succession lost =
+        by.outranks(clusterId, own)
+            ? by.succession()
+            : new Succession(own.succession().count(), by.timeline(), by.historyId(), 0, List.of());
     turns.log(
         new Lineage(
             Lineage.Role.DEPOSED,
@@ -118,7 +128,7 @@ final class ForcedTurns implements ForcedPromotion {
             tail.nextId(),
             0,
             own.sourcePartitions(),
-            by.succession().withRivals(List.of())));
+            lost));
   }
 
   private void dropRivals(Lineage own) {

@@ -141,6 +141,11 @@ public final class PlannedPromotion implements Promotion {
   }
 
   @Override
+  public boolean isSettled() {
+    return turns.isSettled();
+  }
+
+  @Override
   public ForcedPromotion forced() {
     return forced;
   }
