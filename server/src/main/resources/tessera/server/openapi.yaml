@@ -1347,7 +1347,7 @@ components:
             rules: {type: boolean, description: "Apply the stored rules. Default: true."}
             spread:
               type: object
-              description: No more than `max` in each `per` hits share a value of `field`, while the first `depth` hits have others.
+              description: No more than `max` in each `per` hits share a value of `field` while others match, in the first `depth` places.
               required: [field, max]
               properties:
                 field: {type: string}
@@ -1373,7 +1373,7 @@ components:
                 vector: {type: [array, string], items: {type: number}, description: "Numbers, or base64 of little-endian floats or of signed bytes."}
                 id: {type: [string, integer], description: "It must be in the scope, and is left out."}
                 points: {type: integer, minimum: -1000, maximum: 1000, description: "What a cosine of 1 adds to a score. Default: 1,000."}
-                limit: {type: integer, minimum: 0, maximum: 1000, description: "So many of the nearest that pass the filters match too. Default: 100."}
+                limit: {type: integer, minimum: 0, maximum: 1000, description: "So many of the nearest that pass the filters match too, and under `distinct` the nearest of as many groups. Default: 100."}
                 least: {type: number, minimum: -1, maximum: 1, description: The lowest cosine of those.}
                 effort: {oneOf: [{type: integer, minimum: 1, maximum: 1000000}, {const: all}], description: How many entries are scanned to find them.}
             scores: {type: boolean, description: "With `relevance`, give each hit's score and its parts."}
@@ -1452,7 +1452,7 @@ components:
       properties:
         sort: {oneOf: [{type: string}, {type: array, items: {type: string}}]}
         filter: {$ref: "#/components/schemas/Conditions"}
-        limit: {type: integer, minimum: 1, maximum: 1000, description: "Default: 100, or three for each position."}
+        limit: {type: integer, minimum: 1, maximum: 1000, description: "Matches, or groups under `distinct`. Default: 100, or with positions enough to fill them."}
         positions:
           type: array
           minItems: 1
@@ -1519,7 +1519,7 @@ components:
         exists: {type: boolean}
         matches: {type: boolean}
         missing_words: {type: array, items: {type: string}}
-        failed_filters: {type: array, items: {type: string}, description: The entries of `filter` that do not hold.}
+        failed_filters: {type: array, items: {type: string}, description: "The entries of `filter` that do not hold, and `$rules.NAME` for each such filter of a rule."}
         excluded_by: {type: array, items: {type: string}, description: The entries of `exclude` that hold.}
     Facet:
       oneOf:

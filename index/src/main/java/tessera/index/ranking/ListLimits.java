@@ -13,7 +13,7 @@ public final class ListLimits {
   /** Of all the lists together. */
   public static final int MAX_CANDIDATES = 1_000;
 
-  /** A match may be pinned already, or be a variant of one that is. */
+  /** A match may share one of its several {@code distinct} values with an earlier one. */
   private static final int TRIED_FOR_POSITION = 3;
 
   private static final int USUAL_CANDIDATES = 100;

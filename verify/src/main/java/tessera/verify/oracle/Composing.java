@@ -2,10 +2,13 @@ package tessera.verify.oracle;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
@@ -40,14 +43,18 @@ record Composing(JsonNode request, Schema schema) {
         kept.add(passed.id());
       }
     }
+    List<String> ahead = ids.subList(ids.indexOf(page.getLast().id()) + 1, ids.size());
+    page.stream().map(Placed::id).filter(Set.copyOf(ahead)::contains).forEach(kept::add);
     return kept;
   }
 
   /**
    * Takes all the hits in their order. It leaves out the shown ones, which have had the first
    * places, and gives each of the next its new index.
+   *
+   * @param leads only such a hit moves up from far down
    */
-  List<Placed> compose(List<Placed> all, List<String> shown) {
+  List<Placed> compose(List<Placed> all, List<String> shown, Predicate<Match> leads) {
     List<Placed> hits = less(shown, all);
     List<Integer> positions = positions();
     int depth =
@@ -74,38 +81,75 @@ record Composing(JsonNode request, Schema schema) {
         .limit(depth)
         .filter(hit -> shown.contains(hit.id()))
         .forEach(hit -> counted.put(shown.indexOf(hit.id()), hit));
-    for (int place = shown.size(); !left.isEmpty(); place++) {
+    int count = left.size();
+    List<Placed> offered = offered(all, depth, leads);
+    Set<String> placed = new HashSet<>();
+    byPlace.values().forEach(hit -> placed.add(hit.id()));
+    for (int place = shown.size(); count-- > 0; place++) {
       place = firstFree(place, byPlace);
-      int allowed = firstAllowed(left, place, counted);
-      byPlace.put(place, left.remove(Math.max(allowed, 0)));
-      if (allowed >= 0) {
-        counted.put(place, byPlace.get(place));
+      Optional<Placed> allowed = firstAllowed(offered, placed, shown, place, counted);
+      Placed hit =
+          allowed.orElseGet(
+              () ->
+                  hits.stream().filter(it -> !placed.contains(it.id())).findFirst().orElseThrow());
+      byPlace.put(place, hit);
+      placed.add(hit.id());
+      if (allowed.isPresent()) {
+        counted.put(place, hit);
       }
     }
     List<Placed> composed = new ArrayList<>();
     byPlace.values().forEach(hit -> composed.add(hit.at(shown.size() + composed.size())));
-    composed.addAll(hits.subList(composed.size(), hits.size()));
+    hits.stream().filter(hit -> !placed.contains(hit.id())).forEach(composed::add);
     return composed;
   }
 
-  private int firstAllowed(List<Placed> left, int place, TreeMap<Integer, Placed> counted) {
+  /**
+   * All as far as the depth, or as the first that has no pin and no score, and then the leaders.
+   */
+  private static List<Placed> offered(List<Placed> all, int depth, Predicate<Match> leads) {
+    List<Placed> offered = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      if (i < depth
+          || all.get(i - 1).pin() != Placed.UNPINNED
+          || all.get(i - 1).score() != null
+          || leads.test(all.get(i).match())) {
+        offered.add(all.get(i));
+      }
+    }
+    return offered;
+  }
+
+  /** A hit of this run that an earlier page took from far down counts against the later ones. */
+  private Optional<Placed> firstAllowed(
+      List<Placed> offered,
+      Set<String> placed,
+      List<String> shown,
+      int place,
+      TreeMap<Integer, Placed> counted) {
     if (!request.has("spread")) {
-      return 0;
+      return Optional.empty();
     }
     int per = request.at("/spread/per").asInt(Math.max(1, request.path("limit").asInt(20)));
     int start = place / per * per;
     var groups = new Groups(Json.object().set("distinct", request.at("/spread/field")), schema);
-    List<Object> shown =
-        counted.subMap(start, start + per).values().stream()
-            .map(hit -> groups.groupOf(hit.match().item()))
-            .toList();
-    for (int i = 0; i < left.size(); i++) {
-      Object group = groups.groupOf(left.get(i).match().item());
-      if (Collections.frequency(shown, group) < request.at("/spread/max").intValue()) {
-        return i;
+    List<Object> ofRun = new ArrayList<>();
+    counted
+        .subMap(start, start + per)
+        .values()
+        .forEach(hit -> ofRun.add(groups.groupOf(hit.match().item())));
+    for (Placed hit : offered) {
+      Object group = groups.groupOf(hit.match().item());
+      int shownAt = shown.indexOf(hit.id());
+      if (shownAt >= start && !counted.containsKey(shownAt)) {
+        ofRun.add(group);
+      } else if (shownAt < 0
+          && !placed.contains(hit.id())
+          && Collections.frequency(ofRun, group) < request.at("/spread/max").intValue()) {
+        return Optional.of(hit);
       }
     }
-    return -1;
+    return Optional.empty();
   }
 
   private static int firstFree(int from, TreeMap<Integer, Placed> byPlace) {

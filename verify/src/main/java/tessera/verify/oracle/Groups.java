@@ -3,7 +3,10 @@ package tessera.verify.oracle;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -35,6 +38,15 @@ record Groups(JsonNode request, Schema schema) {
             values,
             Comparator.comparing(
                 value -> value instanceof JsonNode text ? text.asString() : "", Item.BY_UTF8));
+  }
+
+  /** The first of each group among some listings in their order; none without {@code distinct}. */
+  <T> Stream<T> leaders(List<T> sorted, Function<T, Item> itemOf) {
+    Map<Object, T> first = new LinkedHashMap<>();
+    if (request.has("distinct")) {
+      sorted.forEach(each -> first.putIfAbsent(groupOf(itemOf.apply(each)), each));
+    }
+    return first.values().stream();
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -691,13 +692,11 @@ public final class Oracle {
 
   private Search prepareSearch(Snapshot listings, long began, JsonNode given) {
     Function<JsonNode, List<Match>> matcher = other -> selection(listings, began, other).matches();
-    JsonNode request =
-        similarity.settled(
-            notingId(Search.speltOut(given), listings),
-            Objects.requireNonNull(trained.floorEntry(listings.at)).getValue(),
-            matcher);
-    return new Search(
-        request, began, schemaAt(listings.at), selection(listings, began, request), matcher);
+    Schema withCodebooks = Objects.requireNonNull(trained.floorEntry(listings.at)).getValue();
+    UnaryOperator<JsonNode> settler = other -> similarity.settled(other, withCodebooks, matcher);
+    JsonNode request = settler.apply(notingId(Search.speltOut(given), listings));
+    Selection selection = selection(listings, began, request);
+    return new Search(request, began, schemaAt(listings.at), selection, matcher, settler);
   }
 
   private JsonNode notingId(JsonNode request, Snapshot listings) {

@@ -4,8 +4,10 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -60,6 +62,21 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
             matches.stream().filter(match -> groups.valuesOf(match.item()).contains(group)));
   }
 
+  /** Whether no match before it in order of {@code sort} shares a {@code distinct} value. */
+  Predicate<Match> leads(List<Match> matches) {
+    if (!request.has("distinct")) {
+      return _ -> true;
+    }
+    Groups groups = new Groups(request, schema);
+    Map<Object, Item> first = new HashMap<>();
+    for (Match match : matches.stream().sorted(bySort(request)).toList()) {
+      groups.valuesOf(match.item()).forEach(value -> first.putIfAbsent(value, match.item()));
+    }
+    return match ->
+        groups.valuesOf(match.item()).stream()
+            .allMatch(value -> match.item().equals(first.get(value)));
+  }
+
   private Comparator<Match> bySort(JsonNode sorted) {
     List<String> keys = Json.values(sorted.path("sort")).stream().map(JsonNode::asString).toList();
     Comparator<Match> order = (_, _) -> 0;
@@ -109,10 +126,16 @@ record Ordering(JsonNode request, Schema schema, Function<JsonNode, List<Match>>
 
   private List<Match> firstOf(JsonNode list, List<Match> matches) {
     Predicate<Item> passes = new Filters(schema).of(list.path("filter"));
-    return Search.first(
-        list.path("limit").asInt(list.has("positions") ? 3 * list.get("positions").size() : 100),
-        bySort(list),
-        matches.stream().filter(match -> passes.test(match.item())));
+    Stream<Match> passing = matches.stream().filter(match -> passes.test(match.item()));
+    int positions = new Composing(request, schema).positions().size();
+    int usual = list.has("positions") ? positions + 2 * list.get("positions").size() : 100;
+    int limit = list.path("limit").asInt(usual);
+    return request.has("distinct")
+        ? new Groups(request, schema)
+            .leaders(passing.sorted(bySort(list)).toList(), Match::item)
+            .limit(limit)
+            .toList()
+        : Search.first(limit, bySort(list), passing);
   }
 
   /** The list that a boost's {@code candidates} stands for. */

@@ -17,6 +17,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
@@ -31,13 +32,15 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param began the snapshot of its first page
  * @param matcher gives the matches of another request, in the same snapshot
+ * @param settler gives another request its own nearest there
  */
 record Search(
     JsonNode request,
     long began,
     Schema schema,
     Selection selection,
-    Function<JsonNode, List<Match>> matcher) {
+    Function<JsonNode, List<Match>> matcher,
+    UnaryOperator<JsonNode> settler) {
   private static final int DEFAULT_LIMIT = 20;
   private static final int DEFAULT_COUNT_UP_TO = 1000;
   private static final int MAX_DISTINCT_TOTAL = 1_000_000;
@@ -80,6 +83,7 @@ record Search(
     Comparator<Placed> order = ordering.comparator();
     boolean isComposed = composing.movesHits();
     List<Placed> hits = isComposed ? shown.stream().sorted(order).toList() : shown;
+    Predicate<Match> leads = request.has("spread") ? ordering.leads(matches) : _ -> true;
     return after -> {
       List<String> earlier = after == null ? List.of() : after.shown;
       Placed place =
@@ -93,7 +97,7 @@ record Search(
       }
       List<Placed> all = rest.toList();
       List<Placed> taken =
-          (place != null ? Composing.less(earlier, all) : composing.compose(all, earlier))
+          (place != null ? Composing.less(earlier, all) : composing.compose(all, earlier, leads))
               .stream().limit(count).toList();
       return page(taken, offset, counts, Composing.shownAfter(earlier, taken, all), members);
     };
@@ -222,7 +226,7 @@ record Search(
     if (facet.path("ignore_own_filter").asBoolean(false) && request.path("filter").has(name)) {
       ObjectNode wider = request.deepCopy().asObject();
       wider.withObjectProperty("filter").remove(name);
-      covered = matcher.apply(wider);
+      covered = matcher.apply(settler.apply(wider));
     }
     answer.withObjectProperty("facet_totals").set(name, total(covered));
     if (Similarity.retrieves(request)) {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Field;
 import tessera.index.schema.Schema;
@@ -122,16 +123,23 @@ final class Similarity {
     boolean isExact = codebook == null || similar.path("effort").isString();
     List<Item> compared = isExact ? passing : rescored(passing, request, schema);
     BigDecimal least = similar.path("least").decimalValue(BigDecimal.valueOf(-1));
-    return compared.stream()
-        .map(item -> Map.entry(item, cosine(item, request, schema)))
-        .filter(each -> each.getValue().compareTo(least) >= 0)
-        .sorted(
-            Map.Entry.<Item, BigDecimal>comparingByValue()
-                .reversed()
-                .thenComparing(Map.Entry::getKey, Item.RANK_ORDER))
-        .map(each -> each.getKey().id())
+    List<Item> sorted =
+        compared.stream()
+            .distinct()
+            .map(item -> Map.entry(item, cosine(item, request, schema)))
+            .filter(each -> each.getValue().compareTo(least) >= 0)
+            .sorted(
+                Map.Entry.<Item, BigDecimal>comparingByValue()
+                    .reversed()
+                    .thenComparing(Map.Entry::getKey, Item.RANK_ORDER))
+            .map(Map.Entry::getKey)
+            .toList();
+    int limit = similar.path("limit").asInt(100);
+    return Stream.concat(
+            sorted.stream().limit(limit),
+            new Groups(request, schema).leaders(sorted, item -> item).limit(limit))
+        .map(Item::id)
         .distinct()
-        .limit(similar.path("limit").asInt(100))
         .toList();
   }
 
@@ -165,14 +173,18 @@ final class Similarity {
                 })
             .findFirst()
             .orElse(CellOrder.LEVELS);
-    return entries.stream()
-        .filter(entry -> entry.level <= lastLevel)
-        .sorted(
-            Comparator.comparingLong(Entry::estimate)
-                .reversed()
-                .thenComparing(Entry::item, Item.RANK_ORDER))
-        .limit(rescored)
-        .map(Entry::item)
+    List<Item> best =
+        entries.stream()
+            .filter(entry -> entry.level <= lastLevel)
+            .sorted(
+                Comparator.comparingLong(Entry::estimate)
+                    .reversed()
+                    .thenComparing(Entry::item, Item.RANK_ORDER))
+            .map(Entry::item)
+            .toList();
+    return Stream.concat(
+            best.stream().limit(rescored),
+            new Groups(request, schema).leaders(best, item -> item).limit(rescored / 2))
         .toList();
   }
 

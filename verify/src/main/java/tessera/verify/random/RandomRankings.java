@@ -78,6 +78,9 @@ public final class RandomRankings {
     if (values.oneIn(4)) {
       addPins(search);
     }
+    if (values.oneIn(4)) {
+      search.put("distinct", values.oneIn(5) ? "stock" : values.pick(Values.KEYWORD_FIELDS));
+    }
     return values.oneIn(8) ? search.put("rules", false) : search;
   }
 

@@ -17,6 +17,7 @@ import tessera.index.vector.Codebook;
 import tessera.store.read.Snapshot;
 import tessera.verify.oracle.Json;
 import tessera.verify.random.RandomBatches;
+import tessera.verify.random.RandomRankings;
 import tessera.verify.random.RandomRefinements;
 import tessera.verify.random.RandomVectors;
 import tools.jackson.databind.JsonNode;
@@ -46,12 +47,14 @@ class SimilarSearchesTest {
     Field look = wider.vectorFields().getFirst();
     RandomBatches batches = new RandomBatches(seed, idCount);
     RandomRefinements reads = new RandomRefinements(random, idCount);
+    RandomRankings rankings = new RandomRankings(random, idCount);
     RandomVectors vectors = new RandomVectors(random, look);
     try (Catalogue catalogue =
         new Catalogue(directory, first, wider, seed % 4 == 3 ? 0 : Long.MAX_VALUE)) {
       Comparison comparison =
           new Comparison(catalogue.oracle)
               .alsoInPartitions(List.of(3, 2, 16).get((int) (seed % 3)));
+      catalogue.setRanking(rankings.stored());
       List<Snapshot> history = new ArrayList<>();
       for (int round = 0; round < 5; round++) {
         catalogue.apply(batches.batch(2 * idCount));
@@ -89,7 +92,8 @@ class SimilarSearchesTest {
         for (int i = 0; i < REQUESTS; i++) {
           Snapshot snapshot = round == 0 || i % 5 > 0 ? newest : history.getLast();
           ObjectNode search = i % 3 == 0 ? plainSearch(random) : reads.search();
-          vectors.addTo(search, () -> Json.tree(pick(ids, random)));
+          vectors.addTo(
+              i % 2 == 0 ? rankings.vary(search) : search, () -> Json.tree(pick(ids, random)));
           comparison.search(search, 3, () -> snapshot);
           Snapshot older = pick(history, random);
           comparison.get(pick(ids, random), older);
@@ -115,6 +119,11 @@ class SimilarSearchesTest {
     }
     if (random.nextBoolean()) {
       search.putObject("filter").putObject("stock").put("gte", random.nextInt(12));
+      ObjectNode facet = search.putArray("facets").addObject().put("field", "stock");
+      facet.put("buckets", 4).put("ignore_own_filter", true);
+    }
+    if (random.nextBoolean()) {
+      search.put("distinct", List.of("brand", "tags", "stock").get(random.nextInt(3)));
     }
     if (search.get("limit").intValue() % 3 == 0) {
       search.put("score", "exp(3 * similar) - price / 100 + rank");

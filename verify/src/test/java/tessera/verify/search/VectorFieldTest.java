@@ -51,6 +51,33 @@ class VectorFieldTest extends ShopFixture {
   }
 
   @Test
+  void underDistinctTheNearestAreOfSoManyGroups() {
+    putMany(300, "near", "'look':[100,1],'brand':'near'");
+    for (int i = 0; i < 40; i++) {
+      put("other" + i, "'look':[100,%d],'brand':'b%d'".formatted(5 + i, i));
+    }
+    String search = "'distinct':'brand','count_distinct':true,'members':3,'limit':3," + EAST;
+    assertThat(ids(search + "}")).hasSize(3).startsWith("near0");
+    JsonNode page = answer(search + ",'limit':20}");
+    assertThat(page.at("/distinct_total/value").intValue()).isEqualTo(20);
+    assertThat(page.at("/members/0")).hasSize(3);
+  }
+
+  @Test
+  void aFacetThatIgnoresItsFilterHasItsOwnNearest() {
+    putMany(3, "a", "'look':[9,1],'brand':'Acme','seller':'x'");
+    putMany(2, "b", "'look':[9,2],'brand':'Bolt','seller':'x'");
+    putMany(4, "c", "'look':[9,3],'brand':'Acme','seller':'y'");
+    String search =
+        "'facets':[{'field':'brand','ignore_own_filter':true},"
+            + "{'field':'seller','ignore_own_filter':true}],%s,'limit':6},".formatted(EAST);
+    JsonNode both = answer(search + "'filter':{'brand':'Acme','seller':'x'}");
+    assertThat(both.at("/facets/brand").findValuesAsString("count")).containsExactly("3", "2");
+    assertThat(both.at("/facets/seller").findValuesAsString("count")).containsExactly("3", "3");
+    assertThat(both.at("/total/value").intValue()).isEqualTo(3);
+  }
+
+  @Test
   void aListingOutsideTheScopeIsAsGoodAsAbsent() {
     put("hidden", "'look':[1,0],'stock':0");
     put("shown", "'look':[1,1],'stock':1");

@@ -56,6 +56,7 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
       case Condition.Keywords keywords -> List.of(keywords.field(), keywords.values());
       case Condition.Ranges ranges ->
           List.of(ranges.field(), LongBuffer.wrap(ranges.mins()), LongBuffer.wrap(ranges.maxes()));
+      case Condition.LeastKeywords least -> List.of(least.getClass(), meaningOf(least.among()));
       case Condition.Exists exists -> exists;
       case Condition.Near near ->
           List.of(near.field(), near.ring().centre, near.ring().minMetres, near.ring().maxMetres);
@@ -78,6 +79,7 @@ record FacetCacheKey(List<Object> parts, long sizeBytes, boolean readsNumbers) {
       case Condition.Ids ids -> sizeBytesOf(ids.ids());
       case Condition.Text text -> OVERHEAD_BYTES + 2L * text.meaning().length();
       case Condition.Keywords keywords -> sizeBytesOf(keywords.values());
+      case Condition.LeastKeywords least -> sizeBytesOf(least.among());
       case Condition.Ranges _, Condition.Near _, Condition.Exists _ ->
           (long) OVERHEAD_BYTES * condition.valueCount();
       case Condition.All _, Condition.Any _, Condition.Not _ ->

@@ -22,7 +22,8 @@ public record FacetGroup(Query query, List<Facet> facets) {
     for (Facet facet : request.facets.orElse(List.of())) {
       List<Facet> counted = hasBuckets(facet) ? List.of(facet) : List.of();
       if (isWider(facet, request)) {
-        groups.add(new FacetGroup(request.query.withoutFilterOn(facet.field()), counted));
+        Query wider = request.query.withoutFilterOn(facet.field()).withNearest(groups.size());
+        groups.add(new FacetGroup(wider, counted));
       } else {
         usual.addAll(counted);
       }

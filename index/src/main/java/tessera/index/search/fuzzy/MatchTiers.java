@@ -147,7 +147,11 @@ public final class MatchTiers {
   public MatchTiers under(Query other) {
     MatchTiers under = new MatchTiers(view, other, queryExpansion, batch, context);
     under.requested = view.countsWithinFilters() ? under : requested;
-    under.named = named;
+    // Other filters may have other nearest listings.
+    under.named =
+        other.also().equals(query.also())
+            ? named
+            : other.also().map(own -> new AlsoMatches(view, own, batch, context)).orElse(null);
     return under;
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.search.page.HitSource;
+import tessera.index.search.page.Lookahead;
 import tessera.index.search.page.SkippedValues;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.page.WindowRows;
@@ -47,6 +49,9 @@ final class MergedHits implements HitSource<RemoteHit> {
 
     /** By group. Empty until it has been asked for them. */
     final List<List<RemoteHit>> members = new ArrayList<>(0);
+
+    /** Its answer to a {@link Lookahead}, until that is merged. */
+    @Nullable List<RemoteHit> ahead;
 
     boolean mayHaveMore;
     boolean fellBack;
@@ -98,6 +103,11 @@ final class MergedHits implements HitSource<RemoteHit> {
       lane.members.add(reply.list(() -> RemoteHit.read(reply, request, false, partition)));
     }
     lane.ask = SearchAsk.Hits.NONE;
+  }
+
+  void readLookahead(int partition, MessageReader reply) {
+    lanes[partition].ahead = reply.list(() -> RemoteHit.read(reply, request, false, partition));
+    lanes[partition].ask = SearchAsk.Hits.NONE;
   }
 
   void readOpening(int partition, MessageReader reply) {
@@ -179,6 +189,24 @@ final class MergedHits implements HitSource<RemoteHit> {
                     .sorted(Comparator.comparing(RemoteHit::place))
                     .limit(request.members.orElseThrow())
                     .toList())
+        .toList();
+  }
+
+  @Override
+  public List<SortedHit<RemoteHit>> lookAhead(Lookahead question) {
+    if (lanes[0].ahead == null) {
+      Arrays.stream(lanes).forEach(lane -> lane.ask = SearchAsk.Hits.of(question));
+      throw new NeedsMore();
+    }
+    List<RemoteHit> all = new ArrayList<>();
+    for (Lane lane : lanes) {
+      all.addAll(Objects.requireNonNull(lane.ahead));
+      lane.ahead = null;
+    }
+    return all.stream()
+        .sorted(Comparator.comparing(RemoteHit::place))
+        .limit(question.count())
+        .map(hit -> new SortedHit<>(hit.place().keys(), hit))
         .toList();
   }
 

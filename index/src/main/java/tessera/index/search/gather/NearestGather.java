@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.listing.Partitioner;
 import tessera.index.search.collect.Ranked;
+import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchJson;
@@ -26,16 +27,21 @@ import tessera.index.vector.Vectors;
 /**
  * Settles what a search's {@link Similar} comes to. How many levels of cells it takes depends on
  * the whole catalogue. So, as with a census, each partition assumes that the others are like it,
- * and says what it counted. Only those that assumed wrongly are asked again.
+ * and says what it counted. Only those that assumed wrongly are asked again. It does so for each of
+ * the search's {@link FacetGroup}s in turn.
  */
 final class NearestGather implements Gather<Similar.Found> {
   private record Listing(long rank, BytesRef id) implements Ranked {}
 
   private final BytesRef members;
-  private final boolean isId;
+  private final SearchRequest request;
   private final Similar similar;
   private final Share share;
   private final Round round;
+  private final int groupCount;
+
+  /** Those of the first groups. All that follows is of the next. */
+  private final List<List<BytesRef>> nearest = new ArrayList<>(1);
 
   /** By partition. Empty until they have been asked. */
   private final List<Outcome> outcomes = new ArrayList<>();
@@ -47,7 +53,8 @@ final class NearestGather implements Gather<Similar.Found> {
 
   NearestGather(BytesRef members, SearchRequest request, int partitions) {
     this.members = members;
-    isId = request.isId;
+    this.request = request;
+    groupCount = FacetGroup.allOf(request).size();
     similar = request.query.similar().orElseThrow();
     vector = similar.vector;
     share = new Share(partitions);
@@ -63,7 +70,18 @@ final class NearestGather implements Gather<Similar.Found> {
           Partitioner.partitionOf(similar.source.id(), share.partitions()),
           start().flag(false).toArray(),
           reply -> vector = readVector(reply, similar));
-    } else if (outcomes.isEmpty() && vector != null && similar.limit > 0) {
+    }
+    while (round.asks().isEmpty()
+        && vector != null
+        && similar.limit > 0
+        && nearest.size() < groupCount) {
+      goOn();
+    }
+    return round.asks();
+  }
+
+  private void goOn() {
+    if (outcomes.isEmpty()) {
       outcomes.addAll(
           Collections.nCopies(share.partitions(), new Outcome(List.of(), 0, List.of())));
       int counted =
@@ -71,10 +89,15 @@ final class NearestGather implements Gather<Similar.Found> {
       for (int partition = 0; partition < outcomes.size(); partition++) {
         ask(partition, Reach.until(likelyShare(), counted));
       }
-    } else if (!isSettled && !outcomes.isEmpty() && !outcomes.getFirst().counts().isEmpty()) {
+    } else if (!isSettled && !outcomes.getFirst().counts().isEmpty()) {
       settle();
+    } else {
+      List<Neighbour> all = outcomes.stream().flatMap(each -> each.best().stream()).toList();
+      nearest.add(Neighbour.nearest(all, request).stream().map(Ranked::id).toList());
+      outcomes.clear();
+      hasCountedFully = false;
+      isSettled = false;
     }
-    return round.asks();
   }
 
   @Override
@@ -84,19 +107,18 @@ final class NearestGather implements Gather<Similar.Found> {
 
   @Override
   public Similar.Found write(BytesRefBuilder json) {
-    List<Neighbour> all = outcomes.stream().flatMap(each -> each.best().stream()).toList();
-    return new Similar.Found(
-        vector, Neighbour.nearest(all, similar).stream().map(Ranked::id).toList());
+    return new Similar.Found(vector, nearest);
   }
 
   static void reply(
       IndexView view, DocBatch batch, MessageReader ask, SearchContext context, MessageWriter out) {
-    Query query =
-        SearchRequest.parse(SearchJson.read(ask.array()), view.schema(), view.ranking(), ask.flag())
-            .query;
+    SearchRequest request =
+        SearchRequest.parse(
+            SearchJson.read(ask.array()), view.schema(), view.ranking(), ask.flag());
+    Query query = request.query;
     MalformedMessageException.unless(query.similar().isPresent(), "is of a search with no vector");
     Similar similar = query.similar().orElseThrow();
-    NearestScan scan = new NearestScan(view, query, batch, context);
+    NearestScan scan = new NearestScan(view, request, batch, context);
     QueryVector vector = readVector(ask, similar);
     if (vector == null) {
       ask.end();
@@ -105,9 +127,11 @@ final class NearestGather implements Gather<Similar.Found> {
     }
     int most = Integer.MAX_VALUE;
     var reach = new Reach(ask.smallCount(most), ask.smallCount(most), ask.smallCount(most));
+    List<FacetGroup> groups = FacetGroup.allOf(request);
+    Query filtered = groups.get(ask.smallCount(groups.size() - 1)).query();
     ask.end();
     MalformedMessageException.unless(similar.limit > 0, "is of a search for no neighbours");
-    Outcome outcome = scan.scan(vector, reach);
+    Outcome outcome = scan.scan(filtered, vector, reach);
     out.list(outcome.counts(), count -> out.count(count)).count(outcome.taken());
     out.list(
         outcome.best(),
@@ -115,23 +139,27 @@ final class NearestGather implements Gather<Similar.Found> {
             out.signed(each.estimate())
                 .signed(each.cosine())
                 .signed(each.listing().rank())
-                .bytes(each.listing().id()));
+                .bytes(each.listing().id())
+                .optional(each.group(), out::bytes));
   }
 
   /** For the search's own asks. */
   static void writeFound(Similar.Found found, MessageWriter out) {
     writeVector(found.vector(), out);
-    out.list(found.nearest(), out::bytes);
+    out.list(found.nearest(), ids -> out.list(ids, out::bytes));
   }
 
   /** The request, with what {@link #writeFound} wrote if it has a {@code similar}. */
   static SearchRequest readFound(SearchRequest request, MessageReader in) {
-    return request
-        .query
-        .similar()
-        .map(
-            similar -> request.with(new Similar.Found(readVector(in, similar), in.list(in::bytes))))
-        .orElse(request);
+    if (request.query.similar().isEmpty()) {
+      return request;
+    }
+    QueryVector vector = readVector(in, request.query.similar().get());
+    List<List<BytesRef>> nearest = in.list(() -> in.list(in::bytes));
+    MalformedMessageException.unless(
+        nearest.isEmpty() || nearest.size() == FacetGroup.allOf(request).size(),
+        "has the nearest of other facets");
+    return request.with(new Similar.Found(vector, nearest));
   }
 
   /** Asks again those whose entries are not of the right levels, or that have counted too few. */
@@ -172,12 +200,12 @@ final class NearestGather implements Gather<Similar.Found> {
   private void ask(int partition, Reach reach) {
     MessageWriter ask = start();
     writeVector(vector, ask);
-    ask.count(reach.lastLevel()).count(reach.taken()).count(reach.counted());
+    ask.count(reach.lastLevel()).count(reach.taken()).count(reach.counted()).count(nearest.size());
     round.ask(partition, ask.toArray(), reply -> outcomes.set(partition, readOutcome(reply)));
   }
 
   private MessageWriter start() {
-    return Responder.Kind.NEAREST.start().bytes(members).flag(isId);
+    return Responder.Kind.NEAREST.start().bytes(members).flag(request.isId);
   }
 
   private static Outcome readOutcome(MessageReader in) {
@@ -187,7 +215,10 @@ final class NearestGather implements Gather<Similar.Found> {
         in.list(
             () ->
                 new Neighbour(
-                    in.signed(), (int) in.signed(), new Listing(in.signed(), in.bytes()))));
+                    in.signed(),
+                    (int) in.signed(),
+                    new Listing(in.signed(), in.bytes()),
+                    in.optional(in::bytes))));
   }
 
   private static void writeVector(@Nullable QueryVector vector, MessageWriter out) {

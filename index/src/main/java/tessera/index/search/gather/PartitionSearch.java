@@ -88,6 +88,13 @@ final class PartitionSearch {
     if (!ask.hits().groups().isEmpty()) {
       writeMembers(ask.hits().groups(), out);
     }
+    if (ask.hits().lookahead() != null) {
+      List<SortedHit<Hit>> ahead = source.lookAhead(ask.hits().lookahead());
+      out.count(ahead.size());
+      for (int i = 0; i < ahead.size(); i++) {
+        RemoteHit.write(ahead, i, null, source, request, out);
+      }
+    }
     if (ask.isOpening()) {
       out.flag(source.fellBack());
       writePinned(out);

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Window;
 import tessera.index.search.page.IndexHits;
+import tessera.index.search.page.Leaders;
 import tessera.index.search.page.SortedHit;
 import tessera.index.search.relevance.Scores;
 import tessera.index.search.request.Candidates;
@@ -57,8 +58,11 @@ record RemoteCandidate(int list, SearchAfter place, RemoteHit hit) {
   /** The first of one list, given those of all lists and partitions. */
   static List<SortedHit<RemoteHit>> merge(
       Stream<RemoteCandidate> all, int list, SearchRequest request) {
+    boolean goesByGroups = listsOf(request).get(list).goesByGroups(request);
+    Leaders leaders = new Leaders();
     return all.filter(each -> each.list == list)
         .sorted(Comparator.comparing(RemoteCandidate::place))
+        .filter(each -> !goesByGroups || leaders.admit(each.hit.values(request)))
         .limit(listsOf(request).get(list).offeredIn(request))
         .map(each -> new SortedHit<>(each.hit.place().keys(), each.hit))
         .toList();

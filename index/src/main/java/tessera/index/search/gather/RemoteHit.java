@@ -2,8 +2,10 @@ package tessera.index.search.gather;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Field;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.Ranked;
 import tessera.index.search.page.IndexHits;
@@ -93,12 +95,15 @@ record RemoteHit(
   }
 
   static List<BytesRef> readValues(MessageReader in, SearchRequest request) {
+    return readValues(in, request.distinct);
+  }
+
+  static List<BytesRef> readValues(MessageReader in, Optional<Field> field) {
     List<BytesRef> values = in.list(in::bytes);
     for (BytesRef value : values) {
       MalformedMessageException.unless(
-          request.distinct.isPresent()
-              && (!request.distinct.get().type().isNumeric() || value.length == Long.BYTES),
-          "has a value that is not of the distinct field");
+          field.isPresent() && (!field.get().type().isNumeric() || value.length == Long.BYTES),
+          "has a value that is not of its field");
     }
     return values;
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.ranking.ListLimits;
 import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.facet.FacetPart;
+import tessera.index.search.page.Lookahead;
 import tessera.index.search.page.SkippedValues;
 import tessera.index.search.request.Also;
 import tessera.index.search.request.SearchAfter;
@@ -53,6 +54,7 @@ record SearchAsk(
    * @param areScored whether they may lie in the window of relevance
    * @param shown so many of the likeliest come with their listings, which may save a round
    * @param groups the values whose {@code members} are wanted. Such an ask has a count of 0.
+   * @param lookahead so has one with this
    */
   record Hits(
       int count,
@@ -60,7 +62,8 @@ record SearchAsk(
       SkippedValues skipped,
       boolean areScored,
       int shown,
-      List<BytesRef> groups) {
+      List<BytesRef> groups,
+      @Nullable Lookahead lookahead) {
     static final Hits NONE = ofGroups(List.of());
 
     Hits(
@@ -69,20 +72,32 @@ record SearchAsk(
         SkippedValues skipped,
         boolean areScored,
         int shown) {
-      this(count, after, skipped, areScored, shown, List.of());
+      this(count, after, skipped, areScored, shown, List.of(), null);
     }
 
     static Hits ofGroups(List<BytesRef> groups) {
-      return new Hits(0, null, SkippedValues.NONE, false, 0, groups);
+      return new Hits(0, null, SkippedValues.NONE, false, 0, groups, null);
+    }
+
+    static Hits of(Lookahead lookahead) {
+      return new Hits(0, null, SkippedValues.NONE, false, 0, List.of(), lookahead);
     }
   }
 
   /** With room for the pinned listings and the candidates, which a page may have to pass over. */
   private static final int MAX_HITS =
-      SearchRequest.MAX_HITS + 200 + ListLimits.MAX_CANDIDATES + Also.MAX_IDS + Similar.MAX_LIMIT;
+      SearchRequest.MAX_HITS
+          + 200
+          + ListLimits.MAX_CANDIDATES
+          + Also.MAX_IDS
+          + 2 * Similar.MAX_LIMIT;
 
   boolean isEmpty() {
-    return counts.isEmpty() && hits.count == 0 && hits.groups.isEmpty() && fetched.isEmpty();
+    return counts.isEmpty()
+        && hits.count == 0
+        && hits.groups.isEmpty()
+        && hits.lookahead == null
+        && fetched.isEmpty();
   }
 
   void write(MessageWriter out) {
@@ -90,7 +105,7 @@ record SearchAsk(
         counts.entrySet(), each -> FacetCodec.write(each.getValue(), out.count(each.getKey())));
     out.count(hits.count).optional(hits.after, after -> RemoteHit.writePlace(after, out));
     out.list(hits.skipped.values(), out::bytes).flag(hits.areScored).count(hits.shown);
-    out.list(hits.groups, out::bytes);
+    out.list(hits.groups, out::bytes).optional(hits.lookahead, own -> write(own, out));
     out.flag(isOpening).flag(wantsSynonyms).list(fetched, out::bytes);
     out.optional(piece, own -> own.write(out));
   }
@@ -108,10 +123,32 @@ record SearchAsk(
             new SkippedValues(RemoteHit.readValues(in, request)),
             in.flag() && request.relevance.isPresent(),
             in.smallCount(MAX_HITS),
-            RemoteHit.readValues(in, request));
+            RemoteHit.readValues(in, request),
+            in.optional(() -> readLookahead(in, request)));
     MalformedMessageException.unless(
         hits.groups.isEmpty() || request.members.isPresent(),
         "asks for members that the search does not");
     return new SearchAsk(counts, hits, in.flag(), in.flag(), in.list(in::bytes));
+  }
+
+  private static void write(Lookahead lookahead, MessageWriter out) {
+    switch (lookahead) {
+      case Lookahead.FirstWith first -> out.flag(false).list(first.values(), out::bytes);
+      case Lookahead.Next next -> {
+        RemoteHit.writePlace(next.after(), out.flag(true).count(next.count() - 1));
+        out.list(next.crowded(), out::bytes).list(next.skipped().values(), out::bytes);
+      }
+    }
+  }
+
+  private static Lookahead readLookahead(MessageReader in, SearchRequest request) {
+    MalformedMessageException.unless(request.spreadField().isPresent(), "looks past no spread");
+    return in.flag()
+        ? new Lookahead.Next(
+            1 + in.smallCount(MAX_HITS),
+            RemoteHit.readPlace(in, request),
+            RemoteHit.readValues(in, request.spreadField()),
+            new SkippedValues(RemoteHit.readValues(in, request)))
+        : new Lookahead.FirstWith(RemoteHit.readValues(in, request));
   }
 }

@@ -259,6 +259,9 @@ final class SearchGather implements Gather<Optional<SearchAfter>> {
     if (!ask.hits().groups().isEmpty()) {
       hits.readMembers(partition, ask.hits(), reply);
     }
+    if (ask.hits().lookahead() != null) {
+      hits.readLookahead(partition, reply);
+    }
     if (ask.isOpening()) {
       hits.readOpening(partition, reply);
       reasons.replaceAll(known -> reply.flag() ? reply.bytes() : known);

@@ -35,6 +35,9 @@ public interface HitSource<H extends Ranked> extends HitSequence<H> {
    */
   List<List<H>> membersOf(List<BytesRef> groups);
 
+  /** If it throws, the next call must ask the same. */
+  List<SortedHit<H>> lookAhead(Lookahead question);
+
   /** Lets the next calls go on from an earlier place, and skip other values. */
   void rewind(SearchAfter place);
 

@@ -2,13 +2,16 @@ package tessera.index.search.page;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchProfile;
@@ -26,6 +29,7 @@ import tessera.index.search.request.Candidates;
 import tessera.index.search.request.Condition;
 import tessera.index.search.request.Order;
 import tessera.index.search.request.PinnedIds;
+import tessera.index.search.request.Query;
 import tessera.index.search.request.SearchAfter;
 import tessera.index.search.request.SearchRequest;
 import tessera.index.search.request.SortKey;
@@ -37,6 +41,8 @@ import tessera.index.segment.LiveSegment;
 public final class IndexHits implements HitSource<Hit> {
   /** Few products have more variants, so one round finds the members of most pages. */
   private static final int USUAL_GROUP = 16;
+
+  private static final int MIN_LEADERS_ROUND = 32;
 
   private final IndexView view;
   private final SearchRequest request;
@@ -145,7 +151,43 @@ public final class IndexHits implements HitSource<Hit> {
 
   /** As {@link #membersOf}, with their keys. Each round searches for the groups that lack some. */
   public List<List<SortedHit<Hit>>> placedMembersOf(List<BytesRef> groups) {
-    int most = request.members.orElseThrow();
+    return firstWithEach(groups, request.members.orElseThrow());
+  }
+
+  @Override
+  public List<SortedHit<Hit>> lookAhead(Lookahead question) {
+    return switch (question) {
+      case Lookahead.Next next -> {
+        Query left =
+            withoutGroups(request.query, request.spreadField().orElseThrow(), next.crowded());
+        if (!next.skipped().values().isEmpty()) {
+          left = next.skipped().excludedFrom(left, request.distinct.orElseThrow());
+        }
+        yield sort.first(next.count(), matches.under(left), next.after());
+      }
+      case Lookahead.FirstWith(List<BytesRef> values) ->
+          firstWithEach(values, 1).stream()
+              .flatMap(List::stream)
+              .sorted(Comparator.comparing(SortedHit::place))
+              .toList();
+    };
+  }
+
+  /** Those of a query's matches whose least value of a field is none of some. */
+  private Query withoutGroups(Query query, Field field, List<BytesRef> groups) {
+    return mayHaveSeveral(field)
+        ? query.andNot(
+            new Condition.LeastKeywords(new Condition.Keywords(field, Set.copyOf(groups))))
+        : new SkippedValues(groups).excludedFrom(query, field);
+  }
+
+  private boolean mayHaveSeveral(Field field) {
+    return !field.type().isNumeric()
+        && view.segments().stream()
+            .anyMatch(live -> live.segment().keywords(field).isMultiValued());
+  }
+
+  private List<List<SortedHit<Hit>>> firstWithEach(List<BytesRef> groups, int most) {
     Map<BytesRef, List<SortedHit<Hit>>> open = new HashMap<>();
     List<List<SortedHit<Hit>>> members =
         groups.stream().map(group -> open.computeIfAbsent(group, _ -> new ArrayList<>())).toList();
@@ -181,11 +223,7 @@ public final class IndexHits implements HitSource<Hit> {
   @Override
   public OptionalLong countGroups(int enough, HeapBudget budget) {
     Field field = request.distinct.orElseThrow();
-    boolean mayHaveSeveral =
-        !field.type().isNumeric()
-            && view.segments().stream()
-                .anyMatch(live -> live.segment().keywords(field).isMultiValued());
-    if (mayHaveSeveral || request.pins.isPresent()) {
+    if (mayHaveSeveral(field) || request.pins.isPresent()) {
       return OptionalLong.empty();
     }
     GroupCount count =
@@ -265,11 +303,41 @@ public final class IndexHits implements HitSource<Hit> {
   public List<SortedHit<Hit>> firstOf(Candidates list) {
     Sort own = sort(list.sort(), false);
     int count = list.offeredIn(request);
-    if (list.filter().equals(new Condition.All(List.of()))) {
-      return own.first(count, matches, null);
+    boolean passesAll = list.filter().equals(new Condition.All(List.of()));
+    Optional<List<SortedHit<Hit>>> known = passesAll ? Optional.empty() : amongLeading(list, count);
+    if (known.isPresent() && (!list.goesByGroups(request) || areAllLeaders(known.get()))) {
+      return known.get();
     }
-    return amongLeading(list, count)
-        .orElseGet(() -> own.first(count, matches.and(list.filter()), null));
+    MatchSet listed = passesAll ? matches : matches.and(list.filter());
+    return list.goesByGroups(request)
+        ? leadersOf(listed, own, count)
+        : own.first(count, listed, null);
+  }
+
+  private boolean areAllLeaders(List<SortedHit<Hit>> hits) {
+    Leaders leaders = new Leaders();
+    return IntStream.range(0, hits.size()).allMatch(i -> leaders.admit(valuesOf(hits, i)));
+  }
+
+  /** The first of each of so many groups. Each round leaves out the groups that it has. */
+  private List<SortedHit<Hit>> leadersOf(MatchSet listed, Sort order, int count) {
+    Leaders leaders = new Leaders();
+    List<SortedHit<Hit>> found = new ArrayList<>();
+    int round = Math.max(MIN_LEADERS_ROUND, GroupWindow.LIKELY_VARIANTS * count);
+    List<SortedHit<Hit>> read = order.first(round, listed, null);
+    while (true) {
+      for (int i = 0; i < read.size() && found.size() < count; i++) {
+        if (leaders.admit(valuesOf(read, i))) {
+          found.add(read.get(i));
+        }
+      }
+      if (found.size() == count || read.size() < round) {
+        return found;
+      }
+      round = Math.min(SearchRequest.MAX_HITS, 2 * round);
+      Query left = withoutGroups(listed.query(), request.distinct.orElseThrow(), leaders.groups());
+      read = order.first(round, listed.under(left), read.getLast().place());
+    }
   }
 
   private Optional<List<SortedHit<Hit>>> amongLeading(Candidates list, int count) {

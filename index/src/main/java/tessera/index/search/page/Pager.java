@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.memory.HeapBudget;
@@ -47,6 +48,9 @@ public final class Pager<H extends Ranked> {
   private final @Nullable RerankedSequence<H> reranked;
   private final @Nullable DistinctSequence<H> distinct;
 
+  /** Null unless the page is spread. It keeps what it has read when the source throws. */
+  private final @Nullable FurtherHits<H> further;
+
   /** The hits before the page. */
   private final int offset;
 
@@ -82,6 +86,15 @@ public final class Pager<H extends Ranked> {
     shown = after == null || request.limit == 0 ? ShownHits.NONE : after.shown();
     count = offset + request.limit;
     counted = request.countHitsUpTo.orElse(-1) + 1;
+    further =
+        composition == null || composition.spread().isEmpty()
+            ? null
+            : new FurtherHits<>(
+                request,
+                shown,
+                PageComposer.quota(composition, shown, count),
+                source,
+                this::firstOfOrder);
   }
 
   /** If the source throws because it lacks hits, call this again once it has them. */
@@ -89,7 +102,8 @@ public final class Pager<H extends Ranked> {
     List<SortedHit<H>> composed =
         composition == null
             ? null
-            : new PageComposer<>(composition, shown, source, this::firstOfOrder).first(count);
+            : new PageComposer<>(composition, shown, source, this::firstOfOrder, further)
+                .first(count);
     List<SortedHit<H>> hits;
     long distinctTotal = 0;
     if (distinct != null) {
@@ -126,8 +140,8 @@ public final class Pager<H extends Ranked> {
 
   /**
    * Past the composed hits, a cursor's place rules out all that come before it. A shown hit that
-   * has not been met is gone, or has been pushed further down. A pinned one is kept, since it may
-   * lose its slot and fall back to its own place.
+   * has not been met is gone, or lies further down. A pinned one is kept, since it may lose its
+   * slot and fall back to its own place.
    *
    * @param met the hits of the order that were read for these
    */
@@ -149,7 +163,13 @@ public final class Pager<H extends Ranked> {
         break;
       }
     }
-    return (shown.size() == 0 ? shown : shown.without(passed)).and(newlyPinned);
+    List<BytesRef> ahead = new ArrayList<>();
+    hits.stream()
+        .takeWhile(entry -> !entry.keys().getFirst().equals(SortKey.LAST))
+        .forEach(entry -> ahead.add(entry.hit().id()));
+    ahead.removeAll(Set.copyOf(passed));
+    ahead.removeAll(newlyPinned);
+    return (shown.size() == 0 ? shown : shown.without(passed)).and(newlyPinned).and(ahead);
   }
 
   private List<SortedHit<H>> firstOfOrder(int wanted) {

@@ -127,7 +127,7 @@ final class ConditionCover implements Shortcut {
         }
         yield !text.pattern().needsNoWord();
       }
-      case Condition.Exists _, Condition.Not _ -> false;
+      case Condition.Exists _, Condition.LeastKeywords _, Condition.Not _ -> false;
     };
   }
 

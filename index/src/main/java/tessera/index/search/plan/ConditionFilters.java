@@ -57,6 +57,8 @@ record ConditionFilters(
       case Condition.Near near -> ofNear(near, holds, depth);
       case Condition.Text text -> ofText(text, holds, depth);
       case Condition.Keywords keywords -> ofKeywords(keywords, holds);
+      case Condition.LeastKeywords least ->
+          new LeastKeywordFilter(least.among(), live.segment(), holds, batch);
       case Condition.Ranges ranges -> ofRanges(ranges, holds);
       case Condition.Exists exists -> ofPresence(exists.field(), holds);
     };

@@ -272,7 +272,11 @@ public final class Planner {
       case Condition.Ranges ranges -> requireRanges(ranges);
       case Condition.Text text -> requireText(text);
       case Condition.Near near -> requireNear(near);
-      case Condition.Any _, Condition.All _, Condition.Not _, Condition.Exists _ ->
+      case Condition.Any _,
+          Condition.All _,
+          Condition.Not _,
+          Condition.Exists _,
+          Condition.LeastKeywords _ ->
           requireCovered(condition, ConditionCover.of(condition, conditions));
     };
   }

@@ -57,7 +57,7 @@ public record Also(Condition.Ids ids, Map<BytesRef, Integer> points) {
   }
 
   Candidates asCandidates() {
-    return Candidates.bestOf(ids, points.size());
+    return Candidates.named(ids);
   }
 
   void addTo(Fingerprint fingerprint) {

@@ -17,7 +17,18 @@ import tools.jackson.databind.JsonNode;
  *
  * @param positions if there are any, its first matches take those instead, and none is scored
  */
-public record Candidates(List<Order> sort, Condition filter, int limit, List<Integer> positions) {
+public record Candidates(
+    List<Order> sort, Condition filter, int limit, List<Integer> positions, Extent extent) {
+  /** What its limit says. */
+  public enum Extent {
+    /** So many matches count, or under {@code distinct} the first of each of so many groups. */
+    FIRST,
+    /** The same, and one more for each of the search's other positions. */
+    FOR_POSITIONS,
+    /** Its filter names so many listings, which all count. */
+    NAMED
+  }
+
   private static final int MAX_POSITIONS = 50;
 
   static List<Candidates> readAll(JsonNode list, Query query, Schema schema) {
@@ -54,7 +65,12 @@ public record Candidates(List<Order> sort, Condition filter, int limit, List<Int
   }
 
   static Candidates bestOf(Condition filter, int limit) {
-    return new Candidates(List.of(new Order.BestMatch()), filter, limit, List.of());
+    return new Candidates(List.of(new Order.BestMatch()), filter, limit, List.of(), Extent.FIRST);
+  }
+
+  static Candidates named(Condition.Ids ids) {
+    return new Candidates(
+        List.of(new Order.BestMatch()), ids, ids.valueCount(), List.of(), Extent.NAMED);
   }
 
   /** Those that are furthest towards the end that it favours. */
@@ -62,7 +78,11 @@ public record Candidates(List<Order> sort, Condition filter, int limit, List<Int
     boolean descending = (ramp.to().compareTo(ramp.from()) > 0) == (ramp.points() >= 0);
     List<Order> sort = List.of(new Order.ByValue(ramp.field(), descending, ramp.around()));
     return new Candidates(
-        Order.simplified(sort, schema), new Condition.All(List.of()), limit, List.of());
+        Order.simplified(sort, schema),
+        new Condition.All(List.of()),
+        limit,
+        List.of(),
+        Extent.FIRST);
   }
 
   static Condition conditionOf(JsonNode filter, Schema schema) {
@@ -91,23 +111,32 @@ public record Candidates(List<Order> sort, Condition filter, int limit, List<Int
         own,
         body.read("limit", value -> RequestBody.integer(value, 1, MAX_CANDIDATES))
             .orElse(ListLimits.usualCandidates(positions.size())),
-        positions);
+        positions,
+        positions.isEmpty() || given.hasNonNull("limit") ? Extent.FIRST : Extent.FOR_POSITIONS);
+  }
+
+  /** Whether only the first of its matches in each {@code distinct} group counts. */
+  public boolean goesByGroups(SearchRequest request) {
+    return request.distinct.isPresent() && extent != Extent.NAMED;
   }
 
   /**
-   * How many of its first matches count, in any layout. Without {@code distinct}, a free slot
-   * passes over only the listings that are pinned already.
+   * How many of its first matches or groups count, in any layout. A free slot passes over those
+   * that are pinned already, and under {@code distinct} any with a further value that is.
    */
   public int offeredIn(SearchRequest request) {
-    return positions.isEmpty() || request.distinct.isPresent()
-        ? limit
-        : Math.min(limit, request.composition.orElseThrow().positions().size());
+    if (positions.isEmpty()) {
+      return limit;
+    }
+    int all = request.composition.orElseThrow().positions().size();
+    int offered = extent == Extent.FIRST ? limit : limit + all - positions.size();
+    return request.distinct.isPresent() ? offered : Math.min(offered, all);
   }
 
   void addTo(Fingerprint fingerprint) {
     sort.forEach(key -> fingerprint.add(key.code()));
     filter.addTo(fingerprint);
-    fingerprint.add(limit);
+    fingerprint.add(extent == Extent.FOR_POSITIONS ? -limit : limit);
     positions.forEach(fingerprint::add);
   }
 }

@@ -21,8 +21,8 @@ public record Composition(Optional<Spread> spread, List<Integer> positions) {
   private static final int USUAL_DEPTH = 200;
 
   /**
-   * No more than {@code max} hits in each run of {@code per} share a value, while the first {@code
-   * depth} hits have others.
+   * No more than {@code max} hits in each run of {@code per} share a value, while others match.
+   * That holds for the first {@code depth} places.
    */
   public record Spread(Field field, int max, int per, int depth) {}
 

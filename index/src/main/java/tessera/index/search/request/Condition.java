@@ -40,6 +40,7 @@ public sealed interface Condition {
       case Text text -> text.fields.stream();
       case Exists exists -> Stream.of(exists.field);
       case Keywords keywords -> Stream.of(keywords.field);
+      case LeastKeywords least -> least.among.fieldsRead();
       case Ranges ranges -> Stream.of(ranges.field);
       case Ids ids -> Stream.of(ids.field);
       case Near near -> Stream.of(near.field);
@@ -233,6 +234,20 @@ public sealed interface Condition {
     public void addTo(Fingerprint fingerprint) {
       fingerprint.add(field.ordinal());
       fingerprint.add(values);
+    }
+  }
+
+  /** It holds if the least of a listing's values is among some. No request can ask for it. */
+  record LeastKeywords(Keywords among) implements Condition {
+    @Override
+    public int valueCount() {
+      return among.valueCount();
+    }
+
+    @Override
+    public void addTo(Fingerprint fingerprint) {
+      fingerprint.add(-7);
+      among.addTo(fingerprint);
     }
   }
 

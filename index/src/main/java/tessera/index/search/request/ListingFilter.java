@@ -158,6 +158,7 @@ public final class ListingFilter {
         case Condition.Not not -> !holds(not.part());
         case Condition.Ids ids -> listing != null && ids.ids().contains(new BytesRef(listing.id()));
         case Condition.Keywords wanted -> meet(wanted.values(), keywordsOf(wanted.field()));
+        case Condition.LeastKeywords _ -> throw new IllegalStateException("no write asks for it");
         case Condition.Ranges ranges ->
             numberOf(ranges.field()).stream().anyMatch(ranges::contains);
         case Condition.Exists(Field field) -> has(field);

@@ -329,7 +329,14 @@ public final class Query {
   }
 
   Query with(Similar.Found inSnapshot) {
-    return new Query(this, filter, inSnapshot, Also.with(givenAlso, inSnapshot.nearest(), schema));
+    return new Query(this, filter, inSnapshot, also).withNearest(0);
+  }
+
+  /** With one of the lists of {@link Similar.Found#nearest}, if it has them. */
+  public Query withNearest(int list) {
+    return found == null || found.nearest().isEmpty()
+        ? this
+        : new Query(this, filter, found, Also.with(givenAlso, found.nearest().get(list), schema));
   }
 
   public Slice part() {

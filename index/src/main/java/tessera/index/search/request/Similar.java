@@ -59,9 +59,10 @@ public final class Similar {
    * What it comes to in one snapshot.
    *
    * @param vector null if its {@link Source} has none
-   * @param nearest the ids of the listings that match for being near
+   * @param nearest the ids of the listings that match for being near: under the search's filters,
+   *     and then without the filter of each facet that ignores its own. Empty if none are sought.
    */
-  public record Found(@Nullable QueryVector vector, List<BytesRef> nearest) {}
+  public record Found(@Nullable QueryVector vector, List<List<BytesRef>> nearest) {}
 
   public final Field field;
 
@@ -126,7 +127,12 @@ public final class Similar {
 
   /** So many of the entries, the best by their sign codes, are compared exactly. */
   public int rescored() {
-    return Codebook.ENTRIES * (limit + SPARE_LISTINGS);
+    return Codebook.ENTRIES * rescoredGroups();
+  }
+
+  /** Under {@code distinct}, so is the best entry of each of so many groups. */
+  public int rescoredGroups() {
+    return limit + SPARE_LISTINGS;
   }
 
   /** What so many entries weigh that lie in so many cells. The partitions' weights add up. */

@@ -2,15 +2,20 @@ package tessera.index.search.similar;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.schema.Field;
 import tessera.index.search.collect.Ranked;
 import tessera.index.segment.Segment;
 import tessera.index.vector.QueryVector;
 
-/** So many entries of one index with the highest estimates. Ties are in rank order. */
+/**
+ * So many entries of one index with the highest estimates, and under {@code distinct} the {@link
+ * BestGroups} too. Ties are in rank order.
+ */
 final class BestEntries {
   record Listing(Segment segment, int doc) implements Ranked {
     @Override
@@ -30,33 +35,41 @@ final class BestEntries {
   private static final int GROUP = 32;
 
   private final List<Segment> segments;
+  private final @Nullable BestGroups groups;
 
   // A heap with the worst on top. A place is a segment's index and a doc.
-  private final long[] estimates;
-  private final long[] places;
+  private long[] estimates;
+  private long[] places;
   private int size;
 
   /** Nothing lower can be among them. */
   private long floor = Long.MIN_VALUE;
 
-  BestEntries(List<Segment> segments, int most) {
+  BestEntries(List<Segment> segments, int most, @Nullable BestGroups groups) {
+    this.groups = groups;
     this.segments = segments;
     estimates = new long[most];
     places = new long[most];
   }
 
   boolean mayTake(long estimate) {
-    return estimate >= floor;
+    return estimate >= floor || (groups != null && groups.mayTake(estimate));
   }
 
   void offer(long estimate, int segment, int doc) {
-    if (mayTake(estimate)) {
-      insert(estimate, ((long) segment << Integer.SIZE) | doc);
+    if (estimate >= floor) {
+      insert(estimate, placeOf(segment, doc));
+    }
+    if (groups != null && groups.mayTake(estimate)) {
+      groups.offer(estimate, segment, doc);
     }
   }
 
-  /** In no order. */
+  /** In no order. Call it last. */
   List<Neighbour> measured(Field field, QueryVector query) {
+    if (groups != null && size == estimates.length) {
+      groups.entries().forEach(this::appendIfLeftOut);
+    }
     List<Neighbour> all = new ArrayList<>(size);
     PrefetchBatch prefetch = new PrefetchBatch();
     for (int i = 0; i < size; i++) {
@@ -66,9 +79,24 @@ final class BestEntries {
       Segment segment = segmentOf(places[i]);
       int doc = (int) places[i];
       int cosine = segment.vectors(field).cosine(query, doc);
-      all.add(new Neighbour(estimates[i], cosine, new Listing(segment, doc)));
+      BytesRef group =
+          groups == null ? null : groups.groupOf((int) (places[i] >>> Integer.SIZE), doc);
+      all.add(new Neighbour(estimates[i], cosine, new Listing(segment, doc), group));
     }
     return all;
+  }
+
+  private void appendIfLeftOut(BestGroups.Entry entry) {
+    long place = placeOf(entry.segment(), entry.doc());
+    if (isWorse(entry.estimate(), place, 0)) {
+      estimates = ArrayUtil.grow(estimates, size + 1);
+      places = ArrayUtil.grow(places, size + 1);
+      set(size++, entry.estimate(), place);
+    }
+  }
+
+  private static long placeOf(int segment, int doc) {
+    return ((long) segment << Integer.SIZE) | doc;
   }
 
   private void fetch(Field field, int from, int to, PrefetchBatch prefetch) {

@@ -9,6 +9,7 @@ import tessera.index.SearchContext;
 import tessera.index.SearchProfile;
 import tessera.index.io.PrefetchBatch;
 import tessera.index.search.collect.Ranked;
+import tessera.index.search.facet.FacetGroup;
 import tessera.index.search.plan.DocBatch;
 import tessera.index.search.plan.FoundIds;
 import tessera.index.search.plan.ListingMatcher;
@@ -55,33 +56,37 @@ public final class NearestScan {
   public record Outcome(List<Integer> counts, int taken, List<Neighbour> best) {}
 
   private final IndexView view;
-  private final Query query;
+  private final SearchRequest asked;
   private final Similar similar;
   private final DocBatch batch;
   private final SearchContext context;
 
-  public NearestScan(IndexView view, Query query, DocBatch batch, SearchContext context) {
+  public NearestScan(IndexView view, SearchRequest asked, DocBatch batch, SearchContext context) {
     this.view = view;
-    this.query = query;
-    this.similar = query.similar().orElseThrow();
+    this.asked = asked;
+    this.similar = asked.query.similar().orElseThrow();
     this.batch = batch;
     this.context = context;
   }
 
   /** Its search with what was found, for an index that is the whole catalogue. */
-  public SearchRequest settle(SearchRequest asked) {
+  public SearchRequest settle() {
     QueryVector vector = similar.source == null ? similar.vector : vectorOf(similar.source);
     if (vector == null || similar.limit == 0) {
       return asked.with(new Similar.Found(vector, List.of()));
     }
-    Outcome outcome = scan(vector, Reach.until(similar.enough(), similar.enough()));
+    List<List<Ranked>> all = new ArrayList<>(1);
+    for (FacetGroup group : FacetGroup.allOf(asked)) {
+      Outcome outcome =
+          scan(group.query(), vector, Reach.until(similar.enough(), similar.enough()));
+      all.add(Neighbour.nearest(outcome.best, asked));
+    }
     List<BestEntries.Listing> nearest =
-        Neighbour.nearest(outcome.best, similar).stream()
-            .map(BestEntries.Listing.class::cast)
-            .toList();
-    SearchRequest request =
-        asked.with(new Similar.Found(vector, nearest.stream().map(Ranked::id).toList()));
-    if (query.givenAlso().isEmpty() && !nearest.isEmpty()) {
+        all.getFirst().stream().map(BestEntries.Listing.class::cast).toList();
+    List<List<BytesRef>> ids =
+        all.stream().map(own -> own.stream().map(Ranked::id).toList()).toList();
+    SearchRequest request = asked.with(new Similar.Found(vector, ids));
+    if (asked.query.givenAlso().isEmpty() && !nearest.isEmpty()) {
       batch.foundIds =
           new FoundIds(
               view.segments(),
@@ -109,14 +114,24 @@ public final class NearestScan {
     return null;
   }
 
-  public Outcome scan(QueryVector vector, Reach reach) {
+  /** Takes the query of one of its search's {@link FacetGroup}s. */
+  public Outcome scan(Query query, QueryVector vector, Reach reach) {
     context.profile().enter(SearchProfile.Stage.MATCH);
     List<Plan> plans = Planner.plans(view, query.withoutWords(), batch, context);
     Codebook codebook = similar.codebook;
     var best =
         new BestEntries(
             plans.stream().map(Plan::segment).toList(),
-            codebook == null ? similar.limit : similar.rescored());
+            codebook == null ? similar.limit : similar.rescored(),
+            asked
+                .distinct
+                .map(
+                    field ->
+                        new BestGroups(
+                            plans.stream().map(Plan::live).toList(),
+                            field,
+                            codebook == null ? similar.limit : similar.rescoredGroups()))
+                .orElse(null));
     if (codebook != null) {
       return scanCells(plans, new CellOrder(codebook, vector), reach, best, vector);
     }

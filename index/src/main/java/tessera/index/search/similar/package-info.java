@@ -11,8 +11,10 @@
  *   <li>Keep the {@code limit} best of their listings by cosine, and then by rank order.
  * </ol>
  *
- * With no codebook, the last step alone takes every listing that passes. The search then goes on as
- * if its {@code also} had named them. One thread uses each object.
+ * Under {@code distinct} the last two steps also keep the best of each of as many groups. A facet
+ * that ignores its own filter gets its own nearest. With no codebook, the last step alone takes
+ * every listing that passes. The search then goes on as if its {@code also} had named them. One
+ * thread uses each object.
  */
 @NullMarked
 package tessera.index.search.similar;
