@@ -1,4 +1,6 @@
-"""With the coordinators down, --best-effort through a node that was away copies its stale log, though a running node has every write.
+"""With the coordinators down, --best-effort through a node that was away must not copy its stale log while a running node has every write.
+
+It must refuse, and then take the best log once it is given the running nodes.
 
 With --control the coordinators run.
 """
@@ -6,7 +8,7 @@ import glob
 import json
 import time
 
-from rig import CONTROL, main, must, puts, until
+from rig import CONTROL, main, must, puts, say, tessera, until
 
 
 def test(c):
@@ -25,7 +27,11 @@ def test(c):
     c.node("n3")
     until(lambda: c.status(stale) and c.status("n3"), 60, "both to start")
     time.sleep(8)
-    must("backup", "take", "--to", c.to(stale), "--dir", c.path("shelf"), "--best-effort")
+    take = ["backup", "take", "--to", c.to(stale), "--dir", c.path("shelf"), "--best-effort"]
+    status, said = tessera(*take)
+    say(said)
+    if status != 0 and "--nodes" in said and not CONTROL:
+        must(*take, "--nodes", c.to(stale) + "," + c.to("n3"))
     with open(glob.glob(c.path("shelf") + "/backup-*.json")[0]) as description:
         listings = json.load(description)["listings"]
     return listings != 23, "the backup has %d of the 23 listings that n3 has" % listings

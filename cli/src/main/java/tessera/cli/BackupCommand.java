@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,8 +19,10 @@ import tessera.cli.backup.BackupCheck;
 import tessera.cli.backup.BackupDescription;
 import tessera.cli.backup.BackupDownload;
 import tessera.cli.backup.BackupRepository;
+import tessera.cli.backup.LogSurvey;
 import tessera.client.NodeClient;
 import tessera.client.Reply;
+import tessera.cluster.net.Address;
 
 @Command(
     name = "backup",
@@ -89,6 +94,13 @@ final class BackupCommand {
         description = "If the cluster waits: copy all that its running nodes have, to a new DIR.")
     boolean bestEffort;
 
+    @Option(
+        names = "--nodes",
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "With --best-effort while the coordinators are down: every node that runs.")
+    List<Address> nodes = List.of();
+
     // Leaves the node's link and disk to shoppers; the gain was not measured. Off, since the node
     // keeps
     // the backup's files for as long as the copy takes. Turn it on for a first backup from a busy
@@ -105,6 +117,11 @@ final class BackupCommand {
     public Integer call() throws IOException {
       if (keep < 1) {
         throw new CommandFailure("--keep must be at least 1");
+      }
+      if (bestEffort) {
+        target.address = withBestLogs();
+      } else if (!nodes.isEmpty()) {
+        throw new CommandFailure("--nodes needs --best-effort");
       }
       try (NodeClient client = target.connect()) {
         BackupDownload.Node node = (path, json) -> post(client, path, json);
@@ -130,6 +147,18 @@ final class BackupCommand {
         }
       }
       return 0;
+    }
+
+    private Address withBestLogs() throws IOException {
+      Map<Address, LogSurvey> surveys = new LinkedHashMap<>();
+      for (Address node :
+          Stream.concat(Stream.of(target.address), nodes.stream()).distinct().toList()) {
+        target.address = node;
+        try (NodeClient client = target.connect()) {
+          surveys.put(node, LogSurvey.by((path, json) -> post(client, path, json)));
+        }
+      }
+      return LogSurvey.bestOf(surveys, /* areAllThatRun= */ !nodes.isEmpty());
     }
 
     private Reply post(NodeClient client, String path, String json) throws IOException {

@@ -107,7 +107,7 @@ final class NodeParts {
             new LogExporter(self, freshness, context.children(), files, roleState, onDamage));
     reads = new SnapshotSelector(self, commonSeq, latest);
     gatherer = new Gatherer(context, environment.asks(), reads, health::takesAsks);
-    backups = new BackupRouter(self, new BackupSessions(self, reads), poller);
+    backups = new BackupRouter(self, new BackupSessions(self, reads), poller, coordination);
     admission =
         new WriteAdmission(
             self,

@@ -13,6 +13,7 @@ import tessera.server.http.Exchange;
 import tessera.server.http.Response;
 import tessera.store.checkpoint.Backup;
 import tessera.store.config.AncestorCluster;
+import tessera.store.id.LogId;
 import tessera.store.part.Blob;
 import tessera.store.round.RoundTerm;
 import tools.jackson.databind.node.ArrayNode;
@@ -85,6 +86,14 @@ final class BackupHandler {
     Backup.BestEffort bestEffort = contents.bestEffort();
     if (bestEffort != null) {
       json.put("best_effort", true).put("first_torn_seq", bestEffort.firstTornSeq());
+    }
+    BackupService.Survey survey = started.survey();
+    if (survey != null) {
+      survey.silent().forEach(json.putArray("silent")::add);
+      ArrayNode ends = json.putArray("log_ends");
+      for (LogId end : survey.logEnds()) {
+        ends.addObject().put("epoch", end.epoch().value()).put("position", end.position().value());
+      }
     }
     ArrayNode ancestors = json.putArray("ancestors");
     for (AncestorCluster ancestor : contents.history().ancestors()) {

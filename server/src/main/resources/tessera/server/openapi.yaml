@@ -1995,6 +1995,19 @@ components:
         digests: {type: boolean, description: "The node takes `digest`."}
         best_effort: {type: boolean}
         first_torn_seq: {type: integer, format: int64, description: "With `best_effort`: some partition lacks the batches from this seq on. It is 0 if none does."}
+        silent:
+          type: array
+          description: "With `best_effort`: the nodes that did not answer, if the coordinators did not either. A running node with a better log may then be unknown."
+          items: {type: string}
+        log_ends:
+          type: array
+          description: "With `best_effort`: where the best log of each group ends."
+          items:
+            type: object
+            required: [epoch, position]
+            properties:
+              epoch: {type: integer, format: int64}
+              position: {type: integer, format: int64}
         ancestors:
           type: array
           description: The clusters that this one was restored or founded from, and the last seq that each passed on.

@@ -1,7 +1,10 @@
 package tessera.cluster.api;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tessera.store.checkpoint.Backup;
+import tessera.store.id.LogId;
 
 /**
  * Lets a client copy one snapshot's files, however long that takes. One node holds them, and any
@@ -15,7 +18,19 @@ public interface BackupService {
   record Id(long holder, long number) {}
 
   /** A backup that this node keeps for as long as it is being read. */
-  record Started(Id id, Backup.Contents contents) {}
+  record Started(Id id, Backup.Contents contents, @Nullable Survey survey) {
+    public Started(Id id, Backup.Contents contents) {
+      this(id, contents, null);
+    }
+  }
+
+  /**
+   * What the node that began a best-effort backup found.
+   *
+   * @param logEnds where each group's best log ends
+   * @param silent the nodes that did not answer, if the coordinators did not either
+   */
+  record Survey(List<LogId> logEnds, List<String> silent) {}
 
   /** Starts a backup that has every write acknowledged before now. */
   CompletableFuture<Started> start();

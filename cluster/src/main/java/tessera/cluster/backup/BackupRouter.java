@@ -13,6 +13,7 @@ import tessera.cluster.env.BackupMessage;
 import tessera.cluster.env.BackupMessage.AskBackup;
 import tessera.cluster.env.BackupMessage.BackupBytes;
 import tessera.cluster.env.BackupMessage.EndBackup;
+import tessera.cluster.env.CoordinatorClient;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.NodePoller;
 import tessera.cluster.env.Timeouts;
@@ -38,10 +39,11 @@ public final class BackupRouter implements BackupService {
   private final JointBackups joint;
   private final Map<Long, CompletableFuture<byte[]>> asked = new HashMap<>();
 
-  public BackupRouter(LocalNode self, BackupSessions own, NodePoller poller) {
+  public BackupRouter(
+      LocalNode self, BackupSessions own, NodePoller poller, CoordinatorClient coordination) {
     this.self = self;
     this.own = own;
-    this.joint = new JointBackups(self, this, poller);
+    this.joint = new JointBackups(self, this, poller, coordination::isInTouch);
   }
 
   @Override

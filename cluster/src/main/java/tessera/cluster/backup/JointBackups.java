@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class JointBackups {
   private final LocalNode self;
   private final BackupService holders;
   private final NodePoller poller;
+  private final BooleanSupplier knowsAllNodes;
   private final Map<Long, Joint> held = new HashMap<>();
   private final Map<Long, Ask> asked = new HashMap<>();
 
@@ -81,7 +83,9 @@ final class JointBackups {
     }
   }
 
-  JointBackups(LocalNode self, BackupService holders, NodePoller poller) {
+  JointBackups(
+      LocalNode self, BackupService holders, NodePoller poller, BooleanSupplier knowsAllNodes) {
+    this.knowsAllNodes = knowsAllNodes;
     this.self = self;
     this.holders = holders;
     this.poller = poller;
@@ -160,14 +164,23 @@ final class JointBackups {
   }
 
   private void findBestLogs(Joint joint) {
-    poller.askAll(
+    List<Member> known =
         Stream.concat(self.others(), self.directory().allMembers().stream())
             .filter(node -> !node.sharesAddressWith(self.member()))
             .distinct()
-            .toList(),
+            .toList();
+    poller.askAll(
+        known,
         POLL,
         nodeReports -> {
-          joint.bestLogs = new BestLogs(nodeReports);
+          List<String> silent =
+              known.stream()
+                  .filter(_ -> !knowsAllNodes.getAsBoolean())
+                  .filter(node -> nodeReports.keySet().stream().noneMatch(node::sharesAddressWith))
+                  .map(Member::name)
+                  .distinct()
+                  .toList();
+          joint.bestLogs = new BestLogs(nodeReports, silent);
           ask(joint, self.group().primaryGroup());
         });
   }
@@ -228,7 +241,7 @@ final class JointBackups {
   private void add(Joint joint, GroupId group, Started image) {
     joint.images.put(group.partition(), image);
     if (!group.isPartitioned()) {
-      joint.result.complete(image);
+      joint.result.complete(new Started(image.id(), image.contents(), surveyOf(joint)));
     } else if (group.ordersWrites()) {
       group.partitionGroups().forEach(partition -> ask(joint, partition));
     } else if (joint.images.size() > group.partitions()) {
@@ -250,7 +263,14 @@ final class JointBackups {
     joint.usedAt = self.now();
     renew(number);
     joint.result.complete(
-        new Started(new BackupService.Id(self.member().incarnation(), number), contents.joined()));
+        new Started(
+            new BackupService.Id(self.member().incarnation(), number),
+            contents.joined(),
+            surveyOf(joint)));
+  }
+
+  private BackupService.@Nullable Survey surveyOf(Joint joint) {
+    return joint.bestLogs == null ? null : joint.bestLogs.surveyOf(self.group().allGroups());
   }
 
   /** The client reads one image at a time, and a holder lets go of one that is left unread. */
