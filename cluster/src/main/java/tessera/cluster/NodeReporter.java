@@ -84,7 +84,8 @@ final class NodeReporter {
             ? new StatusMessage.UnusableLog(
                 store.recovery().reach(), store.recovery().isLogSetAside())
             : null,
-        store.identity().otherOwner().isPresent() ? true : null);
+        store.identity().otherOwner().isPresent() ? true : null,
+        store.historyId());
   }
 
   private List<String> unheard() {

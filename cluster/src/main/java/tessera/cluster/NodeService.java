@@ -29,9 +29,11 @@ import tessera.cluster.role.RoleState;
 import tessera.cluster.write.WriteForwarder;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.WriteMode;
+import tessera.store.Store;
 import tessera.store.config.ConfigChange;
 import tessera.store.id.SourceOffsets;
 import tessera.store.read.Snapshot;
+import tessera.store.read.Snapshots;
 import tessera.store.write.WriteOutcome;
 
 /** Carries clients' calls from their threads to the parts of a node. */
@@ -85,7 +87,17 @@ record NodeService(
 
   @Override
   public long clusterId() {
-    return context.self().store().historyId();
+    Store store = context.self().store();
+    return hasState(store.snapshots()) ? store.historyId() : 0;
+  }
+
+  private static boolean hasState(Snapshots snapshots) {
+    return snapshots.newestSeq() > 0 || snapshots.newestToken().isPresent();
+  }
+
+  @Override
+  public long ownClusterId() {
+    return context.self().store().identity().clusterId();
   }
 
   @Override

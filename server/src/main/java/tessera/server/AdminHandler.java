@@ -151,7 +151,9 @@ final class AdminHandler {
                     ? service
                         .foundCluster(nodes, mayGiveUp, caller)
                         .thenApply(
-                            primary -> Response.json(namingCluster().put("primary", primary)))
+                            primary ->
+                                Response.json(
+                                    naming(service.ownClusterId()).put("primary", primary)))
                     : service.forceRecovery(mayGiveUp, caller).thenCompose(this::nameLeader),
                 response -> response));
   }
@@ -203,9 +205,12 @@ final class AdminHandler {
     return Response.json(Json.MAPPER.createObjectNode().put("primary", name));
   }
 
-  /** The id is text, since JavaScript would round it. */
   private ObjectNode namingCluster() {
-    long id = service.clusterId();
+    return naming(service.clusterId());
+  }
+
+  /** The id is text, since JavaScript would round it. */
+  private static ObjectNode naming(long id) {
     return Json.MAPPER.createObjectNode().put("cluster_id", id == 0 ? null : Long.toString(id));
   }
 

@@ -14,7 +14,7 @@ import tessera.server.http.Response;
  * Refuses a request that is meant for another cluster. That comes before its key is looked at,
  * since a client would take the refusal of its key for its own cluster's.
  *
- * @param clusterId 0 until the node has joined one
+ * @param clusterId 0 until the node has joined one, and has its state
  */
 record ClusterIdGuard(LongSupplier clusterId, AccessPolicy next) implements AccessPolicy {
   private static final String HEADER = "Tessera-Cluster";
@@ -22,7 +22,8 @@ record ClusterIdGuard(LongSupplier clusterId, AccessPolicy next) implements Acce
       new Problem(421, "wrong_cluster", HEADER + ": this node belongs to another cluster", true)
           .toResponse();
   private static final Response UNJOINED =
-      Problem.of(UNAVAILABLE, "this node has not joined a cluster yet").toResponse();
+      Problem.of(UNAVAILABLE, "this node has not joined a cluster yet, or is still copying")
+          .toResponse();
 
   @Override
   public Guard guard(Access needed) {

@@ -260,6 +260,11 @@ final class FakeService implements Service {
   }
 
   @Override
+  public long ownClusterId() {
+    return clusterId;
+  }
+
+  @Override
   public boolean isServing() {
     return serving;
   }

@@ -73,10 +73,13 @@ public interface Service {
   }
 
   /**
-   * What clients know the cluster by, which a follower shares with its source. 0 until it has
-   * joined.
+   * What clients know the cluster by, which a follower shares with its source. 0 until this node
+   * has a state, since only the log says whose history it is.
    */
   long clusterId();
+
+  /** The id that its coordinators hold, by which clients know a new cluster too. */
+  long ownClusterId();
 
   boolean isServing();
 

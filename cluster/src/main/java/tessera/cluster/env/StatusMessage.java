@@ -53,6 +53,7 @@ public sealed interface StatusMessage extends Message {
    * @param rounds those of its log, if they were asked for and that is sound
    * @param unusableLog its log, if no takeover can adopt that
    * @param sharesHistory true if its identity says that another cluster has this one's history
+   * @param historyId what the tokens of its state carry, unless it runs 0.6.0
    */
   @JsonTypeName("Opinion")
   record NodeReport(
@@ -77,7 +78,8 @@ public sealed interface StatusMessage extends Message {
       List<String> unheard,
       @Nullable RoundHistory rounds,
       @Nullable UnusableLog unusableLog,
-      @Nullable Boolean sharesHistory)
+      @Nullable Boolean sharesHistory,
+      @Nullable Long historyId)
       implements StatusMessage {
 
     /** Those of the nodes that can be counted on to answer a fence. */

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -281,8 +282,14 @@ public final class NewClusterRecovery {
             old.ancestors().stream(),
             named(groups).values().stream()
                 .flatMap(each -> Stream.ofNullable(each.unloggedAncestor())));
+    // Only a log says whose history it has, and this node's may be empty or old.
+    Stream<Long> histories =
+        named(groups).values().stream()
+            .map(each -> Objects.requireNonNullElse(each.historyId(), self.store().historyId()));
     List<Long> ancestors =
-        Stream.concat(earlier, Stream.of(self.store().historyId(), old.clusterId()))
+        Stream.concat(
+                Stream.concat(earlier, histories).filter(id -> id != old.clusterId()),
+                Stream.of(old.clusterId()))
             .distinct()
             .toList();
     List<GroupId> givenUp = new GroupLosses(groups, mayGiveUp).givenUp();

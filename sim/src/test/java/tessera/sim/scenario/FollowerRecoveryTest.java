@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.LogMessage;
@@ -290,6 +292,38 @@ class FollowerRecoveryTest extends FollowerScenario {
     cluster.awaitHealthy();
     assertThat(saveBatch().clusterId()).isNotEqualTo(earlier.clusterId());
     assertThat(refusalOf(cluster.primary(), after(earlier))).contains(Code.WRITE_LOST);
+  }
+
+  @ParameterizedTest(name = "partitions: {0}, forced back: {1}")
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void aNewClusterDescendsFromItsLogsHistoryWhicheverNodeIsAsked(int count, boolean isForcedBack) {
+    partitions = count;
+    startBoth();
+    promote();
+    if (isForcedBack) {
+      saveBatch();
+      assertLevel();
+      cluster.machines().forEach(Machine::kill);
+      force();
+    }
+    Token earlier = saveBatch();
+    cluster.runFor(ofSeconds(1));
+    follower.machines().forEach(Machine::kill);
+    cluster.leaveFaultModel();
+    cluster.machines().forEach(Machine::kill);
+    cluster.coordinator().loseAll();
+    cluster.groups().forEach(group -> group.machines().getLast().wipe());
+    Machine empty = cluster.primaryGroup().machines().getLast();
+    cluster.machines().forEach(Machine::start);
+    cluster.runFor(A_WHILE);
+    assertThat(empty.service().clusterId()).as("the id that an empty node gives").isZero();
+
+    Set<String> all = cluster.machines().stream().map(Machine::name).collect(toSet());
+    cluster.await(empty.call(node -> node.foundCluster(all, Set.of())));
+    cluster.awaitHealthy();
+
+    assertThat(refusalOf(cluster.primary(), after(earlier))).as("an earlier token").isEmpty();
+    assertThat(saveBatch().clusterId()).isEqualTo(empty.store().identity().clusterId());
   }
 
   private Set<String> loseAFileOf(Cluster side) {
