@@ -163,19 +163,61 @@ class ShippedProxiesIT {
     }
   }
 
+  @Test
+  void butNotItsRetries() throws Exception {
+    var _ = standby();
+    try (Proxy proxy = shipped(Kind.HAPROXY)) {
+      HttpRequest retry =
+          HttpRequest.newBuilder(request(proxy, "GET", "/v1/search?q=kettle", ""), (_, _) -> true)
+              .header("Tessera-Retry", "true")
+              .build();
+      assertThat(countsOf("search", retry, 12)).allMatch(count -> count < 9);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NGINX", "HAPROXY"})
+  void aReadThatIsRefusedIsTriedAtAnotherNode(Kind kind) throws Exception {
+    var _ = standby();
+    try (Proxy proxy = shipped(kind)) {
+      String early = "{\"at\":1000000000,\"wait_ms\":0,";
+      for (String route : List.of("search", "suggest", "gets")) {
+        String body = early + (route.equals("gets") ? "\"ids\":[1]}" : "\"q\":\"kettle\"}");
+        assertThat(countsOf(route, request(proxy, "POST", "/v1/" + route, body), 1))
+            .as(route)
+            .filteredOn(count -> count > 0)
+            .hasSizeGreaterThan(1);
+      }
+    }
+  }
+
+  /** How many requests each node gets, while the proxy gets so many. */
+  private static List<Long> countsOf(String route, HttpRequest request, int times)
+      throws Exception {
+    List<Long> before = requestCounts(route);
+    for (int i = 0; i < times; i++) {
+      assertThat(http.send(request, BodyHandlers.discarding()).statusCode()).isIn(200, 503);
+    }
+    return requestsSince(before, route);
+  }
+
   /** Of 40 that it sends, by either method. */
   private static List<Long> searchesByNode(Proxy proxy, IntFunction<String> text) throws Exception {
-    List<Long> before = searchCounts();
+    List<Long> before = requestCounts("search");
     for (int i = 0; i < 20; i++) {
       succeed(proxy, "GET", "/v1/search?q=" + text.apply(i), "");
       succeed(
           proxy, "POST", "/v1/search", "{\"limit\":%d,\"q\":\"%s\"}".formatted(i, text.apply(i)));
     }
-    List<Long> after = searchCounts();
+    return requestsSince(before, "search");
+  }
+
+  private static List<Long> requestsSince(List<Long> before, String route) throws IOException {
+    List<Long> after = requestCounts(route);
     return IntStream.range(0, after.size()).mapToObj(i -> after.get(i) - before.get(i)).toList();
   }
 
-  private static List<Long> searchCounts() throws IOException {
+  private static List<Long> requestCounts(String route) throws IOException {
     List<Long> counts = new ArrayList<>();
     for (LocalProcess node : cluster.nodes()) {
       try (var client = new NodeClient(node.address().http(), cluster.security().credentials())) {
@@ -184,7 +226,7 @@ class ShippedProxiesIT {
                 .metrics()
                 .text()
                 .lines()
-                .filter(line -> line.matches("tessera_requests_total.*route=\"search\".*"))
+                .filter(line -> line.matches("tessera_requests_total.*route=\"" + route + "\".*"))
                 .mapToLong(line -> (long) Double.parseDouble(line.replaceAll(".* ", "")))
                 .sum());
       }
