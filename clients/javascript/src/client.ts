@@ -1,10 +1,10 @@
 import { Cluster, NOTHING } from "./cluster.js";
-import { RefusedError } from "./errors.js";
+import { withId } from "./encode.js";
+import { OutcomeUnknownError, RefusedError } from "./errors.js";
 import { Export, type Item } from "./export.js";
-import { encodeBatch } from "./json.js";
 import { Transport } from "./transport.js";
 import type * as Api from "./types.js";
-import { Writes, newKey } from "./writes.js";
+import { Writes, batchOf } from "./writes.js";
 
 const LONGEST_WRITE_MS = 300_000;
 /** That of a token from outside, since tokens are opaque. */
@@ -24,7 +24,10 @@ export interface Options {
 }
 
 export interface WriteOptions {
-  /** An idempotency key. A repeat under it, by any call or process within ten minutes, applies nothing. */
+  /**
+   * An idempotency key. A repeat under it, by any call or process within ten minutes, applies nothing. Since one of
+   * those may have sent the batch, any failure but a refusal of the batch itself throws `OutcomeUnknownError`.
+   */
   key?: string;
   /** The invalid operations are left out, and listed in `rejected`. */
   skipInvalid?: boolean;
@@ -43,8 +46,8 @@ export async function connect(addresses: string | readonly string[], options: Op
   if (!(readTimeoutMs > 0 && writeTimeoutMs > 0 && writeTimeoutMs <= LONGEST_WRITE_MS)) {
     throw new RangeError("timeouts are positive, and a write's is up to 5 minutes, since its key lasts for 10");
   }
-  const cluster = new Cluster(seeds, new Transport(key, options.fetch ?? fetch), readTimeoutMs);
-  if (discover) await cluster.refresh();
+  const cluster = new Cluster(seeds, new Transport(key, options.fetch ?? fetch), readTimeoutMs, discover);
+  await cluster.meet();
   // If it followed its reads, every request would wait for the newest snapshot that any had seen.
   return new Client(cluster, new Writes(cluster, writeTimeoutMs), false);
 }
@@ -107,7 +110,8 @@ export class Session {
   }
 
   /** Streams what has changed since the export, or the changes, whose token this is. */
-  changes(since: string, request: Api.ExportRequest = {}): Promise<Export<Api.Change>> {
+  async changes(since: string, request: Api.ExportRequest = {}): Promise<Export<Api.Change>> {
+    if (!since) throw new TypeError("`changes` needs the token of an export; start a copy with `export`");
     const changeOf = (line: Item): Api.Change =>
       "listing" in line ? { id: line.listing.id, listing: line.listing } : { id: line.deleted };
     return this.#read(request, (carried) => Export.start(this.cluster, { ...carried, since }, changeOf));
@@ -118,8 +122,8 @@ export class Session {
   }
 
   /** A value of null removes its field, and one that is undefined leaves it alone. */
-  patch(id: Api.Id, changes: object): Promise<Api.Written> {
-    return this.#send([{ patch: { ...changes, id } }]);
+  async patch(id: Api.Id, changes: object): Promise<Api.Written> {
+    return this.#send([{ patch: withId(changes, id) }]);
   }
 
   delete(id: Api.Id): Promise<Api.Written> {
@@ -133,7 +137,7 @@ export class Session {
 
   /** What the batch would do now, or the refusal that it would get. It changes nothing. */
   async dryRun(operations: Iterable<Api.Operation>): Promise<Api.Written> {
-    return this.writes.dryRun(encodeBatch([...operations]));
+    return this.writes.dryRun(batchOf([...operations], "/v1/writes?dry_run=true"));
   }
 
   /**
@@ -142,22 +146,16 @@ export class Session {
    * `OutcomeUnknownError`.
    */
   async settle(key: string, firstTry?: Date): Promise<Api.Written | undefined> {
-    await this.#placeMark();
+    await this.#placeMark(key);
     const written = await this.writes.settle(key, firstTry?.getTime());
     if (written) this.#advance(written.seq, written.token);
     return written;
   }
 
   async #send(operations: object[], { key, skipInvalid }: WriteOptions = {}): Promise<Api.Written> {
-    const body = encodeBatch(operations);
-    if (key !== undefined) await this.#placeMark();
-    const written = await this.writes.send(
-      skipInvalid ? "/v1/writes?invalid=skip" : "/v1/writes",
-      body,
-      key ?? newKey(),
-    );
-    this.#advance(written.seq, written.token);
-    return written;
+    const batch = batchOf(operations, skipInvalid ? "/v1/writes?invalid=skip" : "/v1/writes");
+    if (key != null) await this.#placeMark(key);
+    return this.writes.send(batch, key ?? undefined, (written) => this.#advance(written.seq, written.token));
   }
 
   async #read<T extends Snapshot>(request: Request, send: (carried: Request) => Promise<T>): Promise<T> {
@@ -197,8 +195,11 @@ export class Session {
   }
 
   /** A key gives its first answer, which may be older than a token from outside. */
-  async #placeMark(): Promise<void> {
-    if (this.#mark?.seq === UNKNOWN_SEQ) await this.search(NOTHING);
+  async #placeMark(key: string): Promise<void> {
+    if (this.#mark?.seq !== UNKNOWN_SEQ) return;
+    await this.search(NOTHING).catch((failure: unknown) => {
+      throw new OutcomeUnknownError(key, failure);
+    });
   }
 
   #advance(seq: number, token: string): void {

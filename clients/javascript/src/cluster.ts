@@ -1,15 +1,20 @@
-/** Knows the nodes, and tries a request at one after another. */
+/** Tries a request at one node after another, and keeps what is known of them current. */
 import type { components } from "./api.js";
+import { encode } from "./encode.js";
 import { RefusedError, UnavailableError } from "./errors.js";
-import { encode } from "./json.js";
-import { NoAnswerError, type Transport } from "./transport.js";
+import { type Node, Nodes } from "./nodes.js";
+import { NoAnswerError, type Transport, type Try } from "./transport.js";
 
 const REFRESH_MS = 5000;
 const REFRESH_AFTER_FAILURE_MS = 500;
 /** A node takes this long to describe a cluster that has lost a partition. */
 const DESCRIBE_MS = 4000;
-const CHECK_MS = 1000;
+const QUICK_CHECK_MS = 1000;
+/** For a node that no request waits for, which may be far away. */
+const CHECK_MS = 3000;
 const FIRST_PATIENCE_MS = 1000;
+/** After so many silences the nodes have been checked, so a read is taken to be heavy. */
+const SILENCES_OF_HEAVY_READ = 2;
 const TRIES_PER_ROUND = 3;
 const LONGEST_PAUSE_MS = 500;
 
@@ -29,74 +34,70 @@ export function isFinal(refusal: RefusedError): boolean {
   return refusal.status < 500 && refusal.status !== 429 && !refusal.problem.retryable;
 }
 
+/** Whether the request met another program, or a node that wants TLS. */
+function isUnread(refusal: RefusedError): boolean {
+  return !refusal.code || refusal.problem.detail?.endsWith("speaks only https://") === true;
+}
+
+/** It has no timer: a request starts what is due. */
 export class Cluster {
-  #listed: string[] = [];
-  /** Those that have passed a check, and not failed since. A firewall may hide all the others. */
-  readonly #ready = new Set<string>();
-  #primary: string | undefined;
-  /** Without a first refresh, none is ever due. */
-  #refreshedAt = Infinity;
+  readonly #nodes: Nodes;
+  #refreshedAt = performance.now();
+  #isDescribing = false;
   #isDoubted = false;
 
   constructor(
-    private readonly seeds: readonly string[],
+    seeds: readonly string[],
     readonly transport: Transport,
     readonly readTimeoutMs: number,
-  ) {}
-
-  async refresh(): Promise<void> {
-    // No other starts meanwhile.
-    this.#refreshedAt = Infinity;
-    this.#isDoubted = false;
-    try {
-      const described = await this.call(
-        (address, ms) => this.transport.send<components["schemas"]["Cluster"]>(address, "/v1/cluster", null, ms),
-        { patienceMs: DESCRIBE_MS, mostTries: TRIES_PER_ROUND * (this.seeds.length + this.#listed.length) },
-      );
-      if (described.cluster_id) this.transport.headers["Tessera-Cluster"] ??= described.cluster_id;
-      const nodes = described.nodes.filter((node) => node.serving && node.ready !== false);
-      this.#primary = nodes.find((node) => node.name === described.primary)?.http;
-      this.#listed = nodes.map((node) => node.http);
-      // A node that is cut off may list too few, so the others are asked before they are forgotten.
-      const known = new Set([...this.#listed, ...this.#ready]);
-      const unsure = [...known].filter((address) => this.#listed.includes(address) !== this.#ready.has(address));
-      await Promise.all(unsure.map((address) => this.#check(address)));
-    } finally {
-      this.#refreshedAt = performance.now();
-    }
+    private readonly discovers: boolean,
+  ) {
+    this.#nodes = new Nodes(seeds);
   }
 
-  read<T>(target: string, request: unknown): Promise<T> {
+  /** Learns from the seeds which cluster this is, and what nodes it has. */
+  async meet(): Promise<void> {
+    if (this.#nodes.all.length > 1) await this.#requireOneCluster();
+    if (!this.discovers) return;
+    await this.#describe();
+    await this.#check(this.#nodes.unsure(), QUICK_CHECK_MS);
+  }
+
+  read<T>(target: string, request: object): Promise<T> {
     const body = encode(request);
-    return this.call((address, ms) => this.transport.send<T>(address, target, body, ms));
+    return this.call((at) => this.transport.send<T>(at, target, body));
   }
 
   /** Gives the first success. Each try that times out doubles the patience, since the request may be heavy. */
-  async call<T>(attempt: (address: string, patienceMs: number) => Promise<T>, options: CallOptions = {}): Promise<T> {
+  async call<T>(attempt: (at: Try) => Promise<T>, options: CallOptions = {}): Promise<T> {
     const { giveUpAt = performance.now() + this.readTimeoutMs, toPrimary = false, mostTries = Infinity } = options;
-    let { patienceMs = FIRST_PATIENCE_MS } = options;
-    const tried: string[] = [];
+    const { patienceMs = FIRST_PATIENCE_MS } = options;
+    const tried: Node[] = [];
+    let silences = 0;
     let pauseMs = 10;
-    let last: Error | undefined;
-    while (performance.now() < giveUpAt && tried.length < mostTries) {
+    let last: NoAnswerError | RefusedError | undefined;
+    for (let leftMs; (leftMs = giveUpAt - performance.now()) > 0 && tried.length < mostTries;) {
       this.#refreshIfDue();
-      const address = this.#choose(tried, toPrimary);
+      const node = this.#nodes.choose(tried, toPrimary);
+      const isHeavy = silences >= SILENCES_OF_HEAVY_READ && !toPrimary && node.isDirect && node.isSound;
       try {
-        return await attempt(address, Math.min(patienceMs, giveUpAt - performance.now()));
+        const answer = await attempt({
+          address: node.address,
+          patienceMs: isHeavy ? leftMs : Math.min(patienceMs * 2 ** silences, leftMs),
+          // A balancer shows life while the node behind it has none, so time is kept for a second try.
+          uploadPatienceMs: node.isDirect || silences > 0 ? leftMs : leftMs / 2,
+          isRetry: last !== undefined,
+        });
+        node.answered();
+        return answer;
       } catch (failure) {
-        if (failure instanceof NoAnswerError) {
-          patienceMs *= failure.timedOut ? 2 : 1;
-          this.suspect(address);
-        } else if (failure instanceof RefusedError) {
-          // A listed address may have passed to another program.
-          if (isFinal(failure) && (failure.code || this.seeds.includes(address))) throw failure;
-          if (!failure.code || failure.code === "lagging" || failure.code === "wrong_cluster") this.suspect(address);
-        } else {
-          throw failure;
-        }
-        last = failure;
+        last = this.#retryable(node, failure);
       }
-      if (tried.push(address) % Math.min(TRIES_PER_ROUND, this.#ready.size || 1) === 0) {
+      if (last instanceof NoAnswerError && last.timedOut) silences++;
+      // Every node would pass the write to the same primary.
+      const isShed = toPrimary && last instanceof RefusedError && last.code === "overloaded";
+      this.#isDoubted ||= toPrimary && !isShed;
+      if (isShed || tried.push(node) % Math.min(TRIES_PER_ROUND, this.#nodes.sound().length || 1) === 0) {
         pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
         await new Promise((resolve) => setTimeout(resolve, (pauseMs * (1 + Math.random())) / 2));
       }
@@ -106,31 +107,85 @@ export class Cluster {
     });
   }
 
-  suspect(address: string): void {
-    this.#ready.delete(address);
+  suspect(failure: NoAnswerError): void {
+    const node = this.#nodes.all.find((each) => each.address === failure.address);
+    if (node) this.#suspect(node, failure.timedOut);
+  }
+
+  /** Throws a failure that no other try would mend. */
+  #retryable(node: Node, failure: unknown): NoAnswerError | RefusedError {
+    if (failure instanceof NoAnswerError) {
+      this.#suspect(node, failure.timedOut);
+      return failure;
+    }
+    // A listed address may have passed to another program.
+    if (!(failure instanceof RefusedError) || (isFinal(failure) && (node.isSeed || !isUnread(failure)))) throw failure;
+    if (isUnread(failure) || failure.code === "lagging" || failure.code === "wrong_cluster") this.#suspect(node, false);
+    return failure;
+  }
+
+  #suspect(node: Node, wasSilent: boolean): void {
+    // A whole zone may be gone, and no request has the time to find that out one node after another.
+    if (node.isSound && wasSilent) void this.#check(this.#nodes.all, QUICK_CHECK_MS);
+    node.isSound = false;
     this.#isDoubted = true;
   }
 
-  /** The ready nodes get two turns first. A seed may be a balancer, so it gets three before the rest get one. */
-  #choose(tried: string[], toPrimary: boolean): string {
-    const costs = [...new Set([...this.#ready, ...this.seeds, ...this.#listed])].map((address) => {
-      const delay = this.#ready.has(address) ? 0 : this.seeds.includes(address) ? 1.5 : 4.25;
-      const tieBreak = Number((address === this.#primary) !== toPrimary) + Math.random();
-      return { address, cost: tried.filter((each) => each === address).length + delay + tieBreak / 10 };
-    });
-    return costs.reduce((best, each) => (each.cost < best.cost ? each : best)).address;
+  /** Otherwise the cluster would be that of whichever seed answered first. */
+  async #requireOneCluster(): Promise<void> {
+    const addresses = new Map<string, string>();
+    const ask = async (seed: Node) => {
+      try {
+        const exchange = await this.transport.open({ address: seed.address, patienceMs: QUICK_CHECK_MS }, "/v1/status");
+        const { cluster_id: cluster } = await exchange.body<{ cluster_id?: unknown }>();
+        if (typeof cluster === "string") addresses.set(cluster, seed.address);
+      } catch (failure) {
+        seed.isSound = failure instanceof RefusedError; // A restricted key may not ask.
+      }
+    };
+    await Promise.all(this.#nodes.all.map(ask));
+    if (addresses.size > 1) {
+      throw new UnavailableError(`${[...addresses.values()].join(" and ")} belong to different clusters`);
+    }
+    for (const [cluster, address] of addresses) this.transport.admit(address, { cluster_id: cluster });
   }
 
   #refreshIfDue(): void {
-    if (performance.now() - this.#refreshedAt > (this.#isDoubted ? REFRESH_AFTER_FAILURE_MS : REFRESH_MS)) {
-      this.refresh().catch(() => (this.#isDoubted = true));
+    if (performance.now() - this.#refreshedAt <= (this.#isDoubted ? REFRESH_AFTER_FAILURE_MS : REFRESH_MS)) return;
+    this.#refreshedAt = performance.now();
+    this.#isDoubted = false;
+    const check = () => this.#check(this.#nodes.unsure(), CHECK_MS);
+    void check();
+    if (this.discovers && !this.#isDescribing) this.#describe().then(check, () => undefined);
+  }
+
+  async #describe(): Promise<void> {
+    this.#isDescribing = true;
+    try {
+      const described = await this.call(
+        (at) => this.transport.send<components["schemas"]["Cluster"]>(at, "/v1/cluster"),
+        { patienceMs: DESCRIBE_MS, mostTries: TRIES_PER_ROUND * this.#nodes.all.length },
+      );
+      const ready = described.nodes.filter((node) => node.serving && node.ready !== false);
+      const primary = ready.find((node) => node.name === described.primary);
+      if (described.cluster_id) this.#nodes.update(new Set(ready.map((node) => node.http)), primary?.http);
+    } finally {
+      this.#isDescribing = false;
     }
   }
 
-  async #check(address: string): Promise<void> {
-    const exchange = await this.transport.open(address, "/health/ready", null, CHECK_MS).catch(() => undefined);
-    exchange?.close();
-    if (exchange?.response.ok) this.#ready.add(address);
-    else this.#ready.delete(address);
+  /** Each is asked beside the others, so a silent one holds up none. */
+  async #check(nodes: Node[], patienceMs: number): Promise<void> {
+    const check = async (node: Node) => {
+      node.isBeingChecked = true;
+      try {
+        await (await this.transport.open({ address: node.address, patienceMs }, "/health/ready")).body();
+        node.answered();
+      } catch {
+        node.isSound = false;
+      }
+      node.isBeingChecked = false;
+    };
+    await Promise.all(nodes.filter((node) => !node.isBeingChecked).map(check));
   }
 }

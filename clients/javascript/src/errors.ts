@@ -31,6 +31,7 @@ export class OutcomeUnknownError extends TesseraError {
     readonly key: string,
     cause?: unknown,
   ) {
-    super(`the write with the key ${key} may or may not have been applied`, { cause });
+    const why = cause instanceof Error ? `: ${cause.message}` : "";
+    super(`the write with the key ${key} may or may not have been applied${why}`, { cause });
   }
 }

@@ -1,11 +1,13 @@
 import { type Cluster, NOTHING, isFinal } from "./cluster.js";
+import { encode } from "./encode.js";
 import { RefusedError, UnavailableError } from "./errors.js";
-import { encode } from "./json.js";
 import { type Exchange, NoAnswerError } from "./transport.js";
 import type { Listing, Problem } from "./types.js";
 
 const FIRST_SILENCE_MS = 2000;
 const PIN_RENEWAL_MS = 1000;
+/** An export is taken as whole only at its last line. */
+const VOUCHER = { "Tessera-Proxy-Safe": "exports" };
 
 export type Line =
   { snapshot: number; token: string } | Item | { cursor: string } | { done: true } | { error: Problem };
@@ -42,27 +44,33 @@ export class Export<T> implements AsyncIterable<T> {
     this.token = first.token;
     this.#leg = first;
     this.#request = { ...request, fresh: undefined, token: undefined, at: first.token };
+    Export.#keepPinned(new WeakRef(this));
   }
 
   static async start<T>(cluster: Cluster, request: object, itemOf: (line: Item) => T): Promise<Export<T>> {
     return new Export(cluster, request, await open(cluster, request, FIRST_SILENCE_MS), itemOf);
   }
 
+  /** A slow reader may be minutes behind its socket, and so learn late that its node has died. */
+  static #keepPinned(held: WeakRef<Export<unknown>>): void {
+    const timer: unknown = setTimeout(() => {
+      const kept = held.deref();
+      if (!kept || kept.#isClosed) return;
+      kept.cluster.read("/v1/search", { ...NOTHING, at: kept.token }).then(
+        () => Export.#keepPinned(held),
+        (failure: unknown) => failure instanceof UnavailableError && Export.#keepPinned(held),
+      );
+    }, PIN_RENEWAL_MS);
+    (timer as { unref?: () => void }).unref?.(); // Node.js need not stay for it.
+  }
+
   async *[Symbol.asyncIterator](): AsyncGenerator<T, void> {
     if (this.#isUsed) throw new TypeError("an export is read once");
     this.#isUsed = true;
-    // A slow reader may be minutes behind its socket, and so learn late that its node has died.
-    let renewedAt = performance.now();
     try {
-      for await (const page of this.#pages()) {
-        for (const line of page) {
-          this.#requireOpen();
-          yield this.itemOf(line);
-          if (performance.now() - renewedAt > PIN_RENEWAL_MS) {
-            await this.cluster.read("/v1/search", { ...NOTHING, at: this.token }).catch(() => undefined);
-            renewedAt = performance.now();
-          }
-        }
+      for await (const item of this.#items()) {
+        this.#requireOpen();
+        yield this.itemOf(item);
       }
     } finally {
       this.close();
@@ -79,28 +87,32 @@ export class Export<T> implements AsyncIterable<T> {
     if (this.#isClosed) throw new TypeError("the export was closed before its end");
   }
 
-  /** Lines are held back until the next cursor, so that none comes twice. */
-  async *#pages(): AsyncGenerator<Item[], void> {
+  /** Another node starts at the last cursor, so what was given since then is passed over. */
+  async *#items(): AsyncGenerator<Item, void> {
+    const sinceCursor = new Set<string>();
+    const toPass = new Set<string>();
     let silenceMs = FIRST_SILENCE_MS;
     let stalledAt: number | undefined;
     for (;;) {
-      let page: Item[] = [];
       try {
         for await (const line of this.#leg.lines) {
           if ("error" in line) throw new RefusedError(line.error.status, line.error);
-          if ("listing" in line || "deleted" in line) {
-            page.push(line);
-            continue;
-          }
-          yield page;
           if ("done" in line) return;
-          if ("cursor" in line) this.#request.after = line.cursor;
-          page = [];
-          stalledAt = undefined;
+          if ("cursor" in line) {
+            this.#request.after = line.cursor;
+            sinceCursor.clear();
+            stalledAt = undefined;
+          } else if ("listing" in line || "deleted" in line) {
+            const name = "listing" in line ? `+${line.listing.id}` : `-${line.deleted}`;
+            sinceCursor.add(name);
+            if (toPass.has(name)) continue;
+            stalledAt = undefined;
+            yield line;
+          }
         }
       } catch (failure) {
         this.#requireOpen();
-        if (failure instanceof NoAnswerError) this.cluster.suspect(this.#leg.exchange.address);
+        if (failure instanceof NoAnswerError) this.cluster.suspect(failure);
         else if (!(failure instanceof RefusedError) || isFinal(failure)) throw failure;
         if (failure instanceof NoAnswerError && failure.timedOut) {
           // Nodes are also silent while they look for rare matches. The snapshot's age limit ends this.
@@ -109,6 +121,7 @@ export class Export<T> implements AsyncIterable<T> {
           throw new UnavailableError(`the export gets no further: ${failure.message}`, { cause: failure });
         }
         stalledAt ??= performance.now();
+        for (const name of sinceCursor) toPass.add(name);
         this.#leg.exchange.close();
         this.#leg = await open(this.cluster, this.#request, silenceMs);
       }
@@ -118,13 +131,19 @@ export class Export<T> implements AsyncIterable<T> {
 
 function open(cluster: Cluster, request: object, silenceMs: number): Promise<Leg> {
   const body = encode(request);
-  return cluster.call(async (address, ms) => {
-    const exchange = await cluster.transport.open(address, "/v1/export", body, Math.max(ms, silenceMs));
-    if (exchange.response.status !== 200) await exchange.answer();
-    const lines = linesOf(exchange);
-    const { value: opening } = await lines.next();
-    if (!("token" in opening)) throw new NoAnswerError(address, new Error("the export lacks its first line"));
-    return { snapshot: opening.snapshot, token: opening.token, exchange, lines };
+  return cluster.call(async (at) => {
+    const patient = { ...at, patienceMs: Math.max(at.patienceMs, silenceMs) };
+    const exchange = await cluster.transport.open(patient, "/v1/export", body, VOUCHER);
+    try {
+      if (exchange.response.status !== 200) await exchange.body();
+      const lines = linesOf(exchange);
+      const opening = cluster.transport.admit(at.address, (await lines.next()).value);
+      const { snapshot, token } = opening as { snapshot: number; token: string };
+      return { snapshot, token, exchange, lines };
+    } catch (failure) {
+      exchange.close();
+      throw failure;
+    }
   });
 }
 
@@ -136,5 +155,5 @@ async function* linesOf(exchange: Exchange): AsyncGenerator<Line, never> {
     rest = lines.pop() ?? "";
     for (const line of lines) yield exchange.decode<Line>(line);
   }
-  throw new NoAnswerError(exchange.address, new Error("the export lacks its last line"));
+  throw new NoAnswerError(exchange.at.address, new Error("the export lacks its last line"));
 }

@@ -1,37 +1,34 @@
-/** Applies each batch once, and keeps a write of unknown outcome from landing on top of a later one. */
+/** Applies each batch once, and says that one was not applied only when that is known. */
+import { Clocks } from "./clocks.js";
 import type { Cluster } from "./cluster.js";
+import { Doubt, Doubts } from "./doubts.js";
+import { encodeOperation } from "./encode.js";
 import { OutcomeUnknownError, RefusedError, UnavailableError } from "./errors.js";
-import { NoAnswerError } from "./transport.js";
+import { Age, madeAt, newKey } from "./keys.js";
+import { NoAnswerError, type Try, isLarge } from "./transport.js";
 import type { Written } from "./types.js";
 
-/** The cluster keeps a key for ten minutes. The rest is for a last try to reach the primary. */
-const KEY_LIFE_MS = 585_000;
-/** A primary starts no try later than this after its deadline. */
-const LATEST_START_MS = 5000;
-/** Clocks run at slightly different rates. */
-const CLOCK_TRUSTED_MS = 60_000;
-const AT_THE_PRIMARY = { patienceMs: 2000, toPrimary: true };
+const PATIENCE_MS = 2000;
+/** Those with which a node or a proxy refuses the batch itself. */
+const STATUSES_OF_CONTENT = [400, 412, 413];
 
-interface Doubt {
-  /** By `Date.now()`. */
-  firstTry: number;
-  /** By `performance.now()`. No try can start after it. */
-  lapsesAt: number;
+interface Batch {
+  target: string;
+  body: string;
+  hasFilter: boolean;
 }
 
-/** It bears its time, so that any process can tell when the cluster may have forgotten it. */
-export function newKey(): string {
-  return `tessera-${Date.now()}-${crypto.randomUUID()}`;
+export function batchOf(operations: object[], target: string): Batch {
+  const body = operations.map(encodeOperation).join("\n");
+  return { target, body, hasFilter: operations.some((each) => "delete_where" in each || "patch_where" in each) };
 }
 
-function madeAt(key: string): number | undefined {
-  if (!/^[!-~]([ -~]*[!-~])?$/.test(key)) throw new TypeError("an idempotency key must be printable ASCII, unpadded");
-  const own = /^tessera-(\d{1,18})-[0-9a-f-]{36}$/.exec(key);
-  return own ? Number(own[1]) : undefined;
-}
-
-function isOfEveryTry(failure: unknown): failure is RefusedError {
+function isOfEveryTry(failure: unknown): boolean {
   return failure instanceof RefusedError && (failure.code === "key_reused" || failure.problem.remembered === true);
+}
+
+function isOfTheBatch(failure: unknown): boolean {
+  return isOfEveryTry(failure) || (failure instanceof RefusedError && STATUSES_OF_CONTENT.includes(failure.status));
 }
 
 /** Of the statuses from 500, only a node's own 503 says that nothing was applied. */
@@ -41,110 +38,116 @@ function leavesOutcomeOpen(failure: unknown): boolean {
 }
 
 export class Writes {
-  readonly #doubts = new Map<string, Doubt>();
-  readonly #clocks = new Map<string, { millis: number; at: number }>();
+  readonly #doubts = new Doubts();
+  readonly #clocks = new Clocks();
 
   constructor(
     private readonly cluster: Cluster,
     private readonly timeoutMs: number,
   ) {}
 
-  async send(target: string, body: string, key: string): Promise<Written> {
-    const earlier = this.#doubts.get(key);
-    const firstTry = earlier?.firstTry ?? madeAt(key) ?? Date.now();
-    const keyLeftMs = firstTry + KEY_LIFE_MS - Date.now();
-    if (keyLeftMs <= 0) throw new OutcomeUnknownError(key);
-    const giveUpAt = performance.now() + Math.min(this.timeoutMs, keyLeftMs);
-    if (!earlier && this.#doubts.size > 0) await this.#settleDoubts(giveUpAt);
-    let inDoubt = earlier !== undefined;
-    const attempt = (address: string, ms: number) =>
-      this.#try(address, target, body, key, ms, giveUpAt).catch((failure: unknown) => {
-        inDoubt ||= leavesOutcomeOpen(failure);
+  async send(batch: Batch, givenKey: string | undefined, onWritten: (written: Written) => void): Promise<Written> {
+    const key = givenKey ?? newKey();
+    // One of a client's own form came from a doubtful write.
+    const knownAge = givenKey === undefined ? undefined : (this.#doubts.ageOf(key) ?? Age.since(madeAt(key)));
+    const age = knownAge ?? new Age(Date.now());
+    const giveUpAt = performance.now() + Math.min(this.timeoutMs, age.keyLeftMs);
+    // Whether a try of this call may have been applied, or may yet be.
+    let isOpen = false;
+    const attempt = async (at: Try) => {
+      const deadline = Math.min(giveUpAt, performance.now() + age.keyLeftMs);
+      if (deadline <= performance.now()) throw new UnavailableError("the write's time is up");
+      await this.#readClockBefore(batch, at);
+      return this.#try(at, batch, key, deadline).catch((failure: unknown) => {
+        isOpen ||= leavesOutcomeOpen(failure);
         throw failure;
       });
-    try {
-      const written = await this.cluster.call(attempt, { ...AT_THE_PRIMARY, giveUpAt });
-      this.#doubts.delete(key);
-      return written;
-    } catch (failure) {
-      if (!inDoubt) throw failure;
-      this.#doubts.set(key, { firstTry, lapsesAt: giveUpAt + LATEST_START_MS });
-      if (!isOfEveryTry(failure)) throw new OutcomeUnknownError(key, failure);
-      // A recovery may have given up the key of a try that was applied. Only a settle tells of that.
-      const found = await this.settle(key, firstTry, giveUpAt).catch((unsettled: unknown) => {
-        throw new OutcomeUnknownError(key, unsettled);
+    };
+    const settle = async (by: number) => {
+      const found = await this.#settle(key, age, by);
+      if (found) onWritten(found);
+    };
+    const tryAll = () =>
+      this.#call(attempt, giveUpAt).catch((failure: unknown) => {
+        if (isOpen) this.#doubts.add(key, age, new Doubt(settle, giveUpAt, batch.hasFilter));
+        throw failure;
       });
-      if (!found || failure.code === "key_reused") throw failure;
-      return found;
-    }
+    const written = await this.#doubts.sending(key, giveUpAt, tryAll).catch((failure: unknown) => {
+      if (isOpen || knownAge) return this.#afterDoubt(key, age, failure, giveUpAt);
+      // Another call or process may have sent the batch under a caller's key.
+      throw givenKey === undefined || isOfTheBatch(failure) ? failure : new OutcomeUnknownError(key, failure);
+    });
+    this.#doubts.forget(key);
+    onWritten(written);
+    return written;
   }
 
-  dryRun(body: string): Promise<Written> {
+  dryRun(batch: Batch): Promise<Written> {
     const giveUpAt = performance.now() + this.timeoutMs;
-    const attempt = (address: string, ms: number) =>
-      this.#try(address, "/v1/writes?dry_run=true", body, "dry", ms, giveUpAt);
-    return this.cluster.call(attempt, { ...AT_THE_PRIMARY, giveUpAt });
+    const attempt = async (at: Try) => {
+      await this.#readClockBefore(batch, at);
+      return this.#try(at, batch, "dry", giveUpAt);
+    };
+    return this.#call(attempt, giveUpAt);
   }
 
-  async settle(key: string, firstTry?: number, giveUpAt = performance.now() + this.timeoutMs) {
-    const since = madeAt(key) ?? firstTry ?? this.#doubts.get(key)?.firstTry;
-    const attempt = (address: string, ms: number) => {
-      const age = since === undefined ? "" : `?age_ms=${Math.max(0, Math.ceil(Date.now() + ms - since))}`;
-      return this.cluster.transport.send<Written>(address, `/v1/writes/settle${age}`, "", ms, {
-        "Idempotency-Key": key,
-      });
+  async settle(key: string, firstTry: number | undefined): Promise<Written | undefined> {
+    // This client's first doubt of a caller's key is no proof of its age: another may have sent it long before.
+    const found = await this.#settle(key, Age.since(madeAt(key) ?? firstTry), performance.now() + this.timeoutMs);
+    this.#doubts.forget(key);
+    return found;
+  }
+
+  async #afterDoubt(key: string, age: Age, failure: unknown, giveUpAt: number): Promise<Written> {
+    if (!isOfEveryTry(failure)) throw new OutcomeUnknownError(key, failure);
+    // A recovery may have given up the key of a try that was applied. Only a settle tells of that.
+    const found = await this.#settle(key, age, giveUpAt);
+    if (found && (failure as RefusedError).code !== "key_reused") return found;
+    this.#doubts.forget(key);
+    throw failure;
+  }
+
+  async #settle(key: string, age: Age | undefined, giveUpAt: number): Promise<Written | undefined> {
+    const attempt = (at: Try) => {
+      const query = age ? `?age_ms=${Math.ceil(age.ms + at.patienceMs)}` : "";
+      return this.cluster.transport.send<Written>(at, `/v1/writes/settle${query}`, "", { "Idempotency-Key": key });
     };
     try {
-      const found = await this.cluster.call(attempt, { ...AT_THE_PRIMARY, giveUpAt });
-      this.#doubts.delete(key);
+      const found = await this.#call(attempt, giveUpAt);
+      this.#doubts.close(key);
       return found;
     } catch (failure) {
-      if (!(failure instanceof RefusedError)) throw new OutcomeUnknownError(key, failure);
-      const { code, problem } = failure;
-      if (code !== "write_lost" && !isOfEveryTry(failure)) throw failure;
-      this.#doubts.delete(key);
-      if (!problem.never_applied) throw new OutcomeUnknownError(key, failure);
-      return undefined;
-    }
-  }
-
-  /** Writes take effect in the order in which they start, so one that can no longer start needs no settling. */
-  async #settleDoubts(giveUpAt: number): Promise<void> {
-    for (const [key, { firstTry, lapsesAt }] of [...this.#doubts]) {
-      try {
-        await this.settle(key, firstTry, Math.min(giveUpAt, lapsesAt));
-      } catch (cause) {
-        if (this.#doubts.has(key) && performance.now() < lapsesAt) {
-          throw new UnavailableError("not sent, since an earlier write could not be settled", { cause });
-        }
-        this.#doubts.delete(key);
+      if (failure instanceof RefusedError && (isOfEveryTry(failure) || failure.code === "write_lost")) {
+        this.#doubts.close(key);
+        if (failure.problem.never_applied) return undefined;
       }
+      throw new OutcomeUnknownError(key, failure);
     }
   }
 
-  /** The deadline is in the nodes' own clocks. A node whose clock it lacks refuses, and tells its time. */
-  async #try(
-    address: string,
-    target: string,
-    body: string,
-    key: string,
-    ms: number,
-    giveUpAt: number,
-  ): Promise<Written> {
-    for (const [name, { at }] of this.#clocks) {
-      if (performance.now() - at > CLOCK_TRUSTED_MS) this.#clocks.delete(name);
+  #call(attempt: (at: Try) => Promise<Written>, giveUpAt: number): Promise<Written> {
+    return this.cluster.call(attempt, { giveUpAt, patienceMs: PATIENCE_MS, toPrimary: true });
+  }
+
+  /** A large batch is not sent just to learn a node's clock. */
+  async #readClockBefore(batch: Batch, at: Try): Promise<void> {
+    if (isLarge(batch.body) && !this.#clocks.knows(at.address)) {
+      this.#clocks.learn(at.address, await this.cluster.transport.ping(at));
     }
-    const named = new Map(this.#clocks);
-    const deadlines = [...named].map(([name, { millis, at }]) => `${name}=${Math.floor(millis + giveUpAt - at)}`);
-    const headers = { "Idempotency-Key": key, "Tessera-Clock-Deadline": deadlines.join(",") || "none=0" };
-    const exchange = await this.cluster.transport.open(address, target, body, ms, headers);
-    const [, name, millis] = /^(\w+)=(\d+)$/.exec(exchange.response.headers.get("Tessera-Clock") ?? "") ?? [];
-    if (name) this.#clocks.set(name, { millis: Number(millis), at: performance.now() });
+  }
+
+  /** A node whose clock the deadline lacks refuses, and tells its time. */
+  async #try(at: Try, batch: Batch, key: string, giveUpAt: number): Promise<Written> {
+    const deadlines = this.#clocks.deadlines(giveUpAt);
+    const listed = [...deadlines].map(([name, millis]) => `${name}=${millis}`).join(",");
+    const headers = { "Idempotency-Key": key, "Tessera-Clock-Deadline": listed || "none=0" };
+    const exchange = await this.cluster.transport.open(at, batch.target, batch.body, headers);
+    const clock = this.#clocks.learn(at.address, exchange.response);
     try {
-      return await exchange.answer<Written>();
+      return this.cluster.transport.admit(at.address, await exchange.body<Written>());
     } catch (failure) {
-      if (name && !named.has(name) && failure instanceof RefusedError && failure.problem.now_ms !== undefined) {
-        return this.#try(address, target, body, key, ms, giveUpAt);
+      if (clock && !deadlines.has(clock) && failure instanceof RefusedError && failure.problem.now_ms !== undefined) {
+        return this.#try(at, batch, key, giveUpAt);
       }
       throw failure;
     }

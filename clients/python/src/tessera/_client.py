@@ -3,12 +3,13 @@ from os import PathLike
 from threading import Lock
 from typing import Any, NamedTuple, Self, TypeVar
 
-from tessera._cluster import Cluster
-from tessera._errors import RefusedError
+from tessera._cluster import NOTHING, Cluster
+from tessera._errors import OutcomeUnknownError, RefusedError, TesseraError
 from tessera._export import Export, Line
-from tessera._transport import Transport, encode
+from tessera._process import PerProcess
+from tessera._transport import Transport
 from tessera._types import Change, Listing, Page, Suggestions, Written
-from tessera._writes import Writes, new_key
+from tessera._writes import Writes, batch_of
 
 T = TypeVar("T")
 Request = dict[str, Any]
@@ -16,7 +17,7 @@ Request = dict[str, Any]
 LONGEST_WRITE_SECONDS = 300
 #: That of a token from outside, since tokens are opaque.
 UNKNOWN_SEQ = -1
-NOTHING = {"limit": 0, "count_up_to": 0}
+_MARKS_LOCK = PerProcess(Lock)
 
 
 class _Mark(NamedTuple):
@@ -41,9 +42,8 @@ def connect(
         raise ValueError("a client needs at least one address, as HOST:PORT")
     if read_timeout <= 0 or not 0 < write_timeout <= LONGEST_WRITE_SECONDS:
         raise ValueError("timeouts are positive, and a write's is up to 300 s, since its key lasts for 600")
-    cluster = Cluster(addresses, Transport(key, ca), read_timeout)
-    if discover:
-        cluster.refresh()
+    cluster = Cluster(addresses, Transport(key, ca), read_timeout, discover)
+    cluster.meet()
     return Client(cluster, Writes(cluster, write_timeout))
 
 
@@ -58,7 +58,6 @@ class Session:
         self._writes = writes
         self._follows_reads = follows_reads
         self._mark = _Mark(UNKNOWN_SEQ, token) if token else None
-        self._lock = Lock()
 
     @property
     def token(self) -> str | None:
@@ -100,6 +99,8 @@ class Session:
 
     def changes(self, since: str, **request: Any) -> Export[Change]:
         """Streams what has changed since the export, or the changes, whose token this is."""
+        if not since:
+            raise ValueError("`changes` needs the token of an export; start a copy with `export`")
 
         def change(line: Line) -> Change:
             return (
@@ -123,19 +124,17 @@ class Session:
     ) -> Written:
         """Applies the operations in order, exactly once. They become visible together.
 
-        Under an idempotency `key`, a repeat by any call or process within ten minutes applies nothing.
+        Under an idempotency `key`, a repeat by any call or process within ten minutes applies nothing. Since one of
+        those may have sent the batch, any failure but a refusal of the batch itself raises `OutcomeUnknownError`.
         """
-        body = b"\n".join(map(encode, operations))
+        batch = batch_of(operations, "/v1/writes?invalid=skip" if skip_invalid else "/v1/writes")
         if key is not None:
-            self._place_mark()
-        target = "/v1/writes?invalid=skip" if skip_invalid else "/v1/writes"
-        written = self._writes.send(target, body, new_key() if key is None else key)
-        self._advance(written["seq"], written["token"])
-        return written
+            self._place_mark(key)
+        return self._writes.send(batch, key, self._wrote)
 
     def dry_run(self, operations: Iterable[Mapping[str, Any]]) -> Written:
         """What the batch would do now, or the refusal that it would get. It changes nothing."""
-        return self._writes.dry_run(b"\n".join(map(encode, operations)))
+        return self._writes.dry_run(batch_of(operations, "/v1/writes?dry_run=true"))
 
     def settle(self, key: str, first_try: float | None = None) -> Written | None:
         """Gives what was written under the key, or None if nothing was and nothing will be.
@@ -143,10 +142,10 @@ class Session:
         For a key of your own, `first_try` is the `time.time()` before its first use. Without that, or ten minutes
         after it, finding no write raises `OutcomeUnknownError`.
         """
-        self._place_mark()
+        self._place_mark(key)
         written = self._writes.settle(key, first_try)
         if written:
-            self._advance(written["seq"], written["token"])
+            self._wrote(written)
         return written
 
     def _read(self, target: str, request: Request) -> Any:
@@ -156,7 +155,11 @@ class Session:
 
     def _export(self, request: Request, item_of: Callable[[Line], T]) -> Export[T]:
         export = self._carrying(request, lambda carried: Export(self._cluster, carried, item_of))
-        self._saw(request, export.snapshot, export.token)
+        try:
+            self._saw(request, export.snapshot, export.token)
+        except BaseException:
+            export.close()
+            raise
         return export
 
     def _carrying(self, request: Request, send: Callable[[Request], T]) -> T:
@@ -179,7 +182,7 @@ class Session:
                 if request != NOTHING:
                     self.search(**NOTHING)  # The refusal may mean the token in a cursor, or in `since`.
                     raise
-                with self._lock:
+                with _MARKS_LOCK.get():
                     self._mark = None if self._mark is held else self._mark
             raise
 
@@ -190,20 +193,26 @@ class Session:
                 self.search(**NOTHING)  # That read went without the mark, which may be newer or lost.
             self._advance(snapshot, token)
 
-    def _place_mark(self) -> None:
+    def _place_mark(self, key: str) -> None:
         """A key gives its first answer, which may be older than a token from outside."""
         held = self._mark
         if held and held.seq == UNKNOWN_SEQ:
-            self.search(**NOTHING)
+            try:
+                self.search(**NOTHING)
+            except TesseraError as failure:
+                raise OutcomeUnknownError(key) from failure
+
+    def _wrote(self, written: Written) -> None:
+        self._advance(written["seq"], written["token"])
 
     def _advance(self, seq: int, token: str) -> None:
-        with self._lock:
+        with _MARKS_LOCK.get():
             if self._mark is None or self._mark.seq < seq:
                 self._mark = _Mark(seq, token)
 
 
 class Client(Session):
-    """A client of a whole cluster. Make one in each process with `connect`, and share it among threads."""
+    """A client of a whole cluster. Make one with `connect`, and share it among threads and forked processes."""
 
     def __init__(self, cluster: Cluster, writes: Writes) -> None:
         # If it followed its reads, every thread would wait for the newest snapshot that any had seen.

@@ -32,4 +32,5 @@ class OutcomeUnknownError(TesseraError):
         self.key = key
 
     def __str__(self) -> str:
-        return f"the write with the key {self.key} may or may not have been applied"
+        cause = f": {self.__cause__}" if self.__cause__ else ""
+        return f"the write with the key {self.key} may or may not have been applied{cause}"

@@ -60,4 +60,5 @@ class Written(TypedDict):
     dry_run: NotRequired[bool]
     stale: NotRequired[list[str]]
     matched: NotRequired[list[int]]
+    spared: NotRequired[list[int]]
     rejected: NotRequired[list[Rejection]]

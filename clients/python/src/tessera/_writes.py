@@ -1,166 +1,172 @@
-"""Applies each batch once, and keeps a write of unknown outcome from landing on top of a later one."""
+"""Applies each batch once, and says that one was not applied only when that is known."""
 
-import re
 import time
-import uuid
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, NamedTuple
 
+from tessera._clocks import Clocks
 from tessera._cluster import Cluster
+from tessera._doubts import Doubt, Doubts
 from tessera._errors import OutcomeUnknownError, RefusedError, TesseraError, UnavailableError
-from tessera._transport import NoAnswerError, answer_of
+from tessera._json import encode
+from tessera._keys import Age, made_at, new_key
+from tessera._transport import LARGE_BODY_BYTES, NoAnswerError, Try
 from tessera._types import Written
 
-#: The cluster keeps a key for ten minutes. The rest is for a last try to reach the primary.
-KEY_LIFE_SECONDS = 585
-#: A primary starts no try later than this after its deadline.
-LATEST_START_SECONDS = 5
-#: Clocks run at slightly different rates.
-CLOCK_TRUSTED_SECONDS = 60
 PATIENCE_SECONDS = 2
-OWN_KEY = re.compile(r"tessera-(\d{1,18})-[0-9a-f-]{36}")
-SENDABLE_KEY = re.compile(r"[!-~]([ -~]*[!-~])?")
+#: Those with which a node or a proxy refuses the batch itself.
+STATUSES_OF_CONTENT = (400, 412, 413)
 
 
-class _Doubt(NamedTuple):
-    #: By the wall clock.
-    first_try: float
-    #: By the monotonic clock. No try can start after it.
-    lapses_at: float
+class Batch(NamedTuple):
+    target: str
+    body: bytes
+    has_filter: bool
 
 
-class _Reading(NamedTuple):
-    millis: int
-    at: float
-
-
-def new_key() -> str:
-    """It bears its time, so that any process can tell when the cluster may have forgotten it."""
-    return f"tessera-{time.time_ns() // 1_000_000}-{uuid.uuid4()}"
-
-
-def _made_at(key: str) -> float | None:
-    if not SENDABLE_KEY.fullmatch(key):
-        raise ValueError("an idempotency key must be printable ASCII, unpadded")
-    own = OWN_KEY.fullmatch(key)
-    return int(own[1]) / 1000 if own else None
+def batch_of(operations: Iterable[Mapping[str, Any]], target: str) -> Batch:
+    lines, has_filter = [], False
+    for operation in operations:
+        lines.append(encode(operation))
+        has_filter |= "delete_where" in operation or "patch_where" in operation
+    return Batch(target, b"\n".join(lines), has_filter)
 
 
 def _is_of_every_try(failure: BaseException) -> bool:
-    return isinstance(failure, RefusedError) and (failure.code == "key_reused" or "remembered" in failure.problem)
+    return isinstance(failure, RefusedError) and (
+        failure.code == "key_reused" or bool(failure.problem.get("remembered"))
+    )
+
+
+def _is_of_the_batch(failure: BaseException) -> bool:
+    return _is_of_every_try(failure) or (isinstance(failure, RefusedError) and failure.status in STATUSES_OF_CONTENT)
 
 
 class Writes:
     def __init__(self, cluster: Cluster, timeout: float) -> None:
         self._cluster = cluster
         self._timeout = timeout
-        self._doubts: dict[str, _Doubt] = {}
-        self._clocks: dict[str, _Reading] = {}
+        self._doubts = Doubts()
+        self._clocks = Clocks()
 
-    def send(self, target: str, body: bytes, key: str) -> Written:
-        earlier = self._doubts.get(key)
-        first_try = earlier.first_try if earlier else _made_at(key) or time.time()
-        key_left = first_try + KEY_LIFE_SECONDS - time.time()
-        if key_left <= 0:
-            raise OutcomeUnknownError(key)
-        give_up_at = time.monotonic() + min(self._timeout, key_left)
-        if not earlier:
-            self._settle_doubts(give_up_at)
-        in_doubt = earlier is not None
+    def send(self, batch: Batch, given_key: str | None, on_written: Callable[[Written], None]) -> Written:
+        key = new_key() if given_key is None else given_key
+        known_age = None if given_key is None else self._age_of(key)
+        age = known_age or Age(time.time())
+        give_up_at = time.monotonic() + min(self._timeout, age.key_left())
+        # Whether a try of this call may have been applied, or may yet be.
+        is_open = False
 
-        def attempt(address: str, seconds: float) -> Written:
-            nonlocal in_doubt
-            was_in_doubt, in_doubt = in_doubt, True
+        def attempt(at: Try) -> Written:
+            nonlocal is_open
+            deadline = min(give_up_at, time.monotonic() + age.key_left())
+            if deadline <= time.monotonic():
+                raise UnavailableError("the write's time is up")
+            self._read_clock_before(batch, at)
+            was_open, is_open = is_open, True
             try:
-                return self._try(address, target, body, key, seconds, give_up_at)
+                return self._try(at, batch, key, deadline)
             except NoAnswerError as failure:
-                in_doubt = was_in_doubt or failure.was_sent
+                is_open = was_open or failure.was_sent
                 raise
             except RefusedError as refusal:
                 # Of the statuses from 500, only a node's own 503 says that nothing was applied.
-                in_doubt = was_in_doubt or (refusal.status >= 500 and not (refusal.status == 503 and refusal.code))
+                is_open = was_open or (refusal.status >= 500 and not (refusal.status == 503 and refusal.code))
                 raise
 
+        def settle(by: float) -> None:
+            if found := self._settle(key, age, by):
+                on_written(found)
+
         try:
-            written = self._cluster.call(attempt, give_up_at=give_up_at, patience=PATIENCE_SECONDS, to_primary=True)
-        except BaseException as failure:  # An interrupt leaves a doubt too.
-            if not in_doubt:
-                raise
-            self._doubts[key] = _Doubt(first_try, give_up_at + LATEST_START_SECONDS)
-            if not isinstance(failure, TesseraError):
-                raise
-            if not _is_of_every_try(failure):
+            with self._doubts.sending(key, give_up_at):
+                try:
+                    written = self._call(attempt, give_up_at)
+                except BaseException as failure:  # An interrupt leaves a doubt too.
+                    if is_open:
+                        awaits_repeat = batch.has_filter and isinstance(failure, TesseraError)
+                        self._doubts.add(key, age, Doubt(settle, give_up_at, awaits_repeat))
+                    raise
+        except TesseraError as failure:
+            if not is_open and not known_age:
+                # Another call or process may have sent the batch under a caller's key.
+                if given_key is None or _is_of_the_batch(failure):
+                    raise
                 raise OutcomeUnknownError(key) from failure
-            # A recovery may have given up the key of a try that was applied. Only a settle tells of that.
-            try:
-                found = self.settle(key, first_try, give_up_at)
-            except TesseraError as unsettled:
-                raise OutcomeUnknownError(key) from unsettled
-            if found is None or (isinstance(failure, RefusedError) and failure.code == "key_reused"):
-                raise
-            return found
-        self._doubts.pop(key, None)
+            written = self._after_doubt(key, age, failure, give_up_at)
+        self._doubts.forget(key)
+        on_written(written)
         return written
 
-    def dry_run(self, body: bytes) -> Written:
+    def dry_run(self, batch: Batch) -> Written:
         give_up_at = time.monotonic() + self._timeout
-        return self._cluster.call(
-            lambda address, seconds: self._try(address, "/v1/writes?dry_run=true", body, "dry", seconds, give_up_at),
-            give_up_at=give_up_at,
-            patience=PATIENCE_SECONDS,
-            to_primary=True,
-        )
 
-    def settle(self, key: str, first_try: float | None = None, give_up_at: float | None = None) -> Written | None:
-        doubt = self._doubts.get(key)
-        since = _made_at(key) or first_try or (doubt.first_try if doubt else None)
+        def attempt(at: Try) -> Written:
+            self._read_clock_before(batch, at)
+            return self._try(at, batch, "dry", give_up_at)
 
-        def attempt(address: str, seconds: float) -> Written:
-            age = "" if since is None else f"?age_ms={max(0, round((time.time() + seconds - since) * 1000))}"
-            target, headers = "/v1/writes/settle" + age, {"Idempotency-Key": key}
-            written: Written = answer_of(address, self._cluster.transport.open(address, target, b"", seconds, headers))
-            return written
+        return self._call(attempt, give_up_at)
 
-        give_up_at = give_up_at or time.monotonic() + self._timeout
-        try:
-            found = self._cluster.call(attempt, give_up_at=give_up_at, patience=PATIENCE_SECONDS, to_primary=True)
-        except UnavailableError as failure:
-            raise OutcomeUnknownError(key) from failure
-        except RefusedError as refusal:
-            if not _is_of_every_try(refusal) and refusal.code != "write_lost":
-                raise
-            self._doubts.pop(key, None)
-            if not refusal.problem.get("never_applied"):
-                raise OutcomeUnknownError(key) from refusal
-            return None
-        self._doubts.pop(key, None)
+    def settle(self, key: str, first_try: float | None) -> Written | None:
+        # This client's first doubt of a caller's key is no proof of its age: another may have sent it long before.
+        since = made_at(key) or first_try
+        found = self._settle(key, Age(since) if since else None, time.monotonic() + self._timeout)
+        self._doubts.forget(key)
         return found
 
-    def _settle_doubts(self, give_up_at: float) -> None:
-        """Writes take effect in the order in which they start, so one that can no longer start needs no settling."""
-        for key, doubt in self._doubts.copy().items():
-            try:
-                self.settle(key, doubt.first_try, min(give_up_at, doubt.lapses_at))
-            except TesseraError as failure:
-                if key in self._doubts and time.monotonic() < doubt.lapses_at:
-                    raise UnavailableError("not sent, since an earlier write could not be settled") from failure
-                self._doubts.pop(key, None)
+    def _age_of(self, key: str) -> Age | None:
+        """None unless the key is known to have been sent. One of a client's own form came from a doubtful write."""
+        since = made_at(key)
+        return self._doubts.age_of(key) or (Age(since) if since else None)
 
-    def _try(self, address: str, target: str, body: bytes, key: str, seconds: float, give_up_at: float) -> Written:
-        """The deadline is in the nodes' own clocks. A node whose clock it lacks refuses, and tells its time."""
-        clocks = {
-            name: each for name, each in self._clocks.items() if time.monotonic() - each.at < CLOCK_TRUSTED_SECONDS
-        }
-        deadlines = [f"{name}={each.millis + int((give_up_at - each.at) * 1000)}" for name, each in clocks.items()]
-        headers = {"Idempotency-Key": key, "Tessera-Clock-Deadline": ",".join(deadlines) or "none=0"}
-        response = self._cluster.transport.open(address, target, body, seconds, headers)
-        name, _, millis = response.headers.get("Tessera-Clock", "").partition("=")
-        is_news = millis.isdecimal() and name not in clocks
-        if millis.isdecimal():
-            self._clocks = {**clocks, name: _Reading(int(millis), time.monotonic())}
+    def _after_doubt(self, key: str, age: Age, failure: TesseraError, give_up_at: float) -> Written:
+        if not _is_of_every_try(failure):
+            raise OutcomeUnknownError(key) from failure
+        # A recovery may have given up the key of a try that was applied. Only a settle tells of that.
+        found = self._settle(key, age, give_up_at)
+        if found is None or (isinstance(failure, RefusedError) and failure.code == "key_reused"):
+            self._doubts.forget(key)
+            raise failure
+        return found
+
+    def _settle(self, key: str, age: Age | None, give_up_at: float) -> Written | None:
+        def attempt(at: Try) -> Written:
+            query = f"?age_ms={round((age.seconds() + at.patience) * 1000)}" if age else ""
+            found: Written = self._cluster.transport.send(
+                at, "/v1/writes/settle" + query, b"", {"Idempotency-Key": key}
+            )
+            return found
+
         try:
-            written: Written = answer_of(address, response)
+            found = self._call(attempt, give_up_at)
+        except TesseraError as failure:
+            if isinstance(failure, RefusedError) and (_is_of_every_try(failure) or failure.code == "write_lost"):
+                self._doubts.close(key)
+                if failure.problem.get("never_applied"):
+                    return None
+            raise OutcomeUnknownError(key) from failure
+        self._doubts.close(key)
+        return found
+
+    def _call(self, attempt: Callable[[Try], Written], give_up_at: float) -> Written:
+        return self._cluster.call(attempt, give_up_at=give_up_at, patience=PATIENCE_SECONDS, to_primary=True)
+
+    def _read_clock_before(self, batch: Batch, at: Try) -> None:
+        """A large batch is not sent just to learn a node's clock."""
+        if len(batch.body) >= LARGE_BODY_BYTES and not self._clocks.knows(at.address):
+            self._clocks.learn(at.address, self._cluster.transport.ping(at))
+
+    def _try(self, at: Try, batch: Batch, key: str, give_up_at: float) -> Written:
+        """A node whose clock the deadline lacks refuses, and tells its time."""
+        deadlines = self._clocks.deadlines(give_up_at)
+        listed = ",".join(f"{name}={millis}" for name, millis in deadlines.items())
+        headers = {"Idempotency-Key": key, "Tessera-Clock-Deadline": listed or "none=0"}
+        response = self._cluster.transport.open(at, batch.target, batch.body, headers)
+        clock = self._clocks.learn(at.address, response)
+        try:
+            written: Written = self._cluster.transport.answer_of(at.address, response)
         except RefusedError as refusal:
-            if is_news and "now_ms" in refusal.problem:
-                return self._try(address, target, body, key, seconds, give_up_at)
+            if clock and clock not in deadlines and "now_ms" in refusal.problem:
+                return self._try(at, batch, key, give_up_at)
             raise
         return written

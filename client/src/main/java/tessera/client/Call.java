@@ -265,9 +265,10 @@ final class Call {
   private void send(NodeState node) {
     long nowNanos = System.nanoTime();
     var lastBytesNanos = new AtomicLong(NO_BYTES);
+    Request marked = failures == 0 && open.isEmpty() ? request : request.asRetry();
     CompletableFuture<Reply> answer =
         cluster.transport.start(
-            node.address, request, left, () -> lastBytesNanos.set(System.nanoTime()));
+            node.address, marked, left, () -> lastBytesNanos.set(System.nanoTime()));
     var sent = new Try(node, nowNanos, lastBytesNanos, answer);
     if (isLarge()) {
       cluster.soundUnlessDone(node, answer);
@@ -295,6 +296,8 @@ final class Call {
       return null;
     }
     if (!cluster.admits(node, reply)) {
+      // It may be a node's answer that a proxy has cut or replaced.
+      mayHaveTakenEffect |= reply.isOk();
       lastFailure =
           new UnavailableException(cluster.transport.identity.describeStranger(node.address), null);
       return null;

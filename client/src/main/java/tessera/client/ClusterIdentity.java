@@ -71,7 +71,8 @@ final class ClusterIdentity {
       }
       return Origin.UNSTATED;
     } catch (JacksonException notFromANode) {
-      return Origin.UNSTATED;
+      // A proxy's own refusal is no JSON either.
+      return reply.isOk() ? Origin.FOREIGN : Origin.UNSTATED;
     }
   }
 

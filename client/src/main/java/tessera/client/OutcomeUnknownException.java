@@ -13,7 +13,12 @@ public final class OutcomeUnknownException extends TesseraException {
   private final transient Supplier<Written> repeat;
 
   OutcomeUnknownException(String idempotencyKey, Supplier<Written> repeat, Throwable cause) {
-    super("the write with the key " + idempotencyKey + " may or may not be applied", cause);
+    super(
+        "the write with the key "
+            + idempotencyKey
+            + " may or may not be applied: "
+            + cause.getMessage(),
+        cause);
     this.idempotencyKey = idempotencyKey;
     this.repeat = repeat;
   }

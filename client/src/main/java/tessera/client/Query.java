@@ -399,6 +399,9 @@ public final class Query {
    * the filters, {@link Listing#isDeleted}. It gets status 410 unless all those changes are known.
    */
   public Query since(String token) {
+    if (token == null || token.isEmpty()) {
+      throw new IllegalArgumentException("since needs the token of an export");
+    }
     return with("since", token);
   }
 
@@ -438,11 +441,6 @@ public final class Query {
     return isPinnedByCursor(members)
         || members.path("searches").valueStream().anyMatch(Query::isPinnedByCursor)
         || members.has("at");
-  }
-
-  boolean hasCursor() {
-    return members.has("after")
-        || members.path("searches").valueStream().anyMatch(search -> search.has("after"));
   }
 
   private static boolean isPinnedByCursor(JsonNode search) {

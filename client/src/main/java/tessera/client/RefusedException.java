@@ -1,6 +1,8 @@
 package tessera.client;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -55,6 +57,13 @@ public final class RefusedException extends TesseraException {
   /** The whole error body. */
   public JsonNode problem() {
     return problem;
+  }
+
+  /** Whether a node or a proxy refused the request itself, and would whoever had sent it. */
+  boolean isOfTheRequest() {
+    return status == HTTP_BAD_REQUEST
+        || status == HTTP_PRECON_FAILED
+        || status == HTTP_ENTITY_TOO_LARGE;
   }
 
   /** An internal error may be one node's own, so it is not final. */

@@ -64,6 +64,11 @@ record Request(String method, String target, Map<String, String> headers, byte[]
     return with("Tessera-Proxy-Safe", hazards);
   }
 
+  /** Tells a balancer not to send it where it sends the first tries of its text. */
+  Request asRetry() {
+    return with("Tessera-Retry", "true");
+  }
+
   Request with(String header, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(header, value);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -135,17 +136,19 @@ public sealed class Session permits Tessera {
 
   /** Applies the operations in order, exactly once. They become visible together. */
   public Written write(List<Operation> batch) {
-    return send(IdempotencyKeys.create(System.currentTimeMillis()), batch);
+    String key = IdempotencyKeys.create(System.currentTimeMillis());
+    return prepare(key, batch, Write.request(batch, key)).send();
   }
 
   /**
    * Writes under a key of the caller's, so that a repeat by another call or process within ten
-   * minutes applies nothing. A failure says nothing about what those other calls did.
+   * minutes applies nothing. Since one of those may have sent the batch, any failure but a refusal
+   * of the batch itself throws {@link OutcomeUnknownException}.
    */
   public Written write(String idempotencyKey, List<Operation> batch) {
     IdempotencyKeys.requireSendable(idempotencyKey);
-    placeMark();
-    return send(idempotencyKey, batch);
+    placeMark(idempotencyKey, () -> write(idempotencyKey, batch));
+    return prepare(idempotencyKey, batch, Write.request(batch, idempotencyKey)).sendAsRepeat();
   }
 
   /**
@@ -154,7 +157,7 @@ public sealed class Session permits Tessera {
    */
   public Written writeSkippingInvalid(List<Operation> batch) {
     String key = IdempotencyKeys.create(System.currentTimeMillis());
-    return send(key, batch, Write.request(batch, key).skippingInvalid());
+    return prepare(key, batch, Write.request(batch, key).skippingInvalid()).send();
   }
 
   /**
@@ -173,7 +176,7 @@ public sealed class Session permits Tessera {
    *
    * @throws OutcomeUnknownException if the cluster has no write under the key, which is older than
    *     that or of unknown age. It may have been applied and forgotten, but no try will be now. The
-   *     age is known only if a client made the key.
+   *     age is known only if a client made the key. It is also thrown if no node tells.
    */
   public Optional<Written> settle(String idempotencyKey) {
     return settle(idempotencyKey, IdempotencyKeys.madeAt(idempotencyKey).orElse(Instant.EPOCH));
@@ -182,7 +185,11 @@ public sealed class Session permits Tessera {
   /** The same for a key of the caller's, which no process sent earlier than this. */
   public Optional<Written> settle(String idempotencyKey, Instant firstTry) {
     IdempotencyKeys.requireSendable(idempotencyKey);
-    placeMark();
+    Supplier<Written> noRepeat =
+        () -> {
+          throw new IllegalStateException("a settle has no batch to repeat; settle the key again");
+        };
+    placeMark(idempotencyKey, noRepeat);
     var keptMillis = new AtomicLong(Write.KEY_LIFE.toMillis());
     Optional<Written> written;
     try {
@@ -195,13 +202,13 @@ public sealed class Session permits Tessera {
                   keptMillis.accumulateAndGet(
                       refusal.problem().path("keys_kept_ms").asLong(Long.MAX_VALUE), Math::min));
     } catch (TesseraException failure) {
-      throw new UnavailableException(
-          "the key is not settled, so its write may or may not be applied", failure);
+      throw new OutcomeUnknownException(idempotencyKey, noRepeat, failure);
     }
     cluster.unsettled.remove(idempotencyKey);
     if (written.isEmpty() && !firstTry.isAfter(Instant.now().minusMillis(keptMillis.get()))) {
       throw OutcomeUnknownException.forgotten(idempotencyKey);
     }
+    cluster.unsettled.forget(idempotencyKey);
     written.ifPresent(done -> advance(done.seq(), done.token()));
     return written;
   }
@@ -216,28 +223,27 @@ public sealed class Session permits Tessera {
   }
 
   /** A key gives its first answer, which may be older than a token from outside. */
-  private void placeMark() {
+  private void placeMark(String key, Supplier<Written> repeat) {
     Mark held = mark.get();
     if (held != null && held.seq == UNKNOWN_SEQ) {
-      checkMark();
+      try {
+        checkMark();
+      } catch (TesseraException failure) {
+        throw new OutcomeUnknownException(key, repeat, failure);
+      }
     }
   }
 
-  private Written send(String key, List<Operation> batch) {
-    return send(key, batch, Write.request(batch, key));
-  }
-
-  private Written send(String key, List<Operation> batch, Request request) {
+  private Write prepare(String key, List<Operation> batch, Request request) {
     cluster.requireOpen();
     return new Write(
-            cluster,
-            key,
-            batch,
-            request,
-            done -> advance(done.seq(), done.token()),
-            System::nanoTime,
-            System::currentTimeMillis)
-        .send();
+        cluster,
+        key,
+        batch,
+        request,
+        done -> advance(done.seq(), done.token()),
+        System::nanoTime,
+        System::currentTimeMillis);
   }
 
   private JsonNode read(Query query, Function<Query, JsonNode> sender) {
@@ -265,11 +271,11 @@ public sealed class Session permits Tessera {
       // A token that was lost, or is another cluster's, is reported once and does not bar all
       // reads.
       if (refusal.code().equals("write_lost") || refusal.detail().startsWith("token:")) {
-        if (query.hasCursor()) {
-          // A cursor holds a token too, and the refusal does not say which it means.
-          checkMark();
-        } else {
+        if (query.members().equals(Query.NOTHING.members())) {
           mark.compareAndSet(held, null);
+        } else {
+          // The refusal may mean the token in a cursor, or in since.
+          checkMark();
         }
       }
       throw refusal;

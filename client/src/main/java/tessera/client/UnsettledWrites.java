@@ -3,8 +3,10 @@ package tessera.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -22,6 +24,9 @@ final class UnsettledWrites {
   /** The primary keeps the work on a filter for this long after its client has left. */
   private static final Duration TIME_TO_REPEAT = Duration.ofSeconds(5);
 
+  /** So that a late repeat is not taken for a new write. */
+  private static final Duration AGE_KEPT = Write.KEY_LIFE.multipliedBy(2);
+
   /** {@code repeatByAge} is the age of the write until which other threads leave it to this one. */
   private record Doubt(Write write, Thread caller, Duration repeatByAge, boolean isRepeating) {
     Duration timeToRepeat() {
@@ -33,6 +38,9 @@ final class UnsettledWrites {
 
   private final Map<String, Doubt> byKey = new ConcurrentHashMap<>();
 
+  /** Of the writes that were in doubt, oldest first. Settling one may not have told its outcome. */
+  private final Map<String, Supplier<Duration>> ages = new LinkedHashMap<>();
+
   /** Spares the cluster from every thread's asking about every key. */
   private final Lock settling = new ReentrantLock();
 
@@ -41,6 +49,20 @@ final class UnsettledWrites {
     boolean mayBeRepeated = write.hasFilter() && !caller.isInterrupted();
     Duration repeatByAge = mayBeRepeated ? write.age().get().plus(TIME_TO_REPEAT) : Duration.ZERO;
     byKey.put(key, new Doubt(write, caller, repeatByAge, false));
+    ages.keySet().stream().takeWhile(old -> ageOf(old).isEmpty()).toList().forEach(ages::remove);
+    ages.put(key, write.age());
+  }
+
+  /** The time since the first try under a key that was in doubt. */
+  synchronized Optional<Supplier<Duration>> ageOf(String key) {
+    return Optional.ofNullable(ages.get(key))
+        .filter(age -> byKey.containsKey(key) || age.get().compareTo(AGE_KEPT) < 0);
+  }
+
+  /** Its caller knows the outcome. */
+  synchronized void forget(String key) {
+    remove(key);
+    ages.remove(key);
   }
 
   synchronized void remove(String key) {

@@ -2,6 +2,7 @@ package tessera.client;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -25,12 +26,20 @@ final class Write {
   /** A primary starts a try at most 4 s after some node has seen it to be within its deadline. */
   private static final Duration LATEST_START = Duration.ofSeconds(5);
 
+  /** Whether another call, of any process, has sent the batch under its key. */
+  private enum EarlierCall {
+    NONE,
+    POSSIBLE,
+    KNOWN
+  }
+
   private final Cluster cluster;
   private final String key;
   private final Request request;
   private final boolean hasFilter;
   private final Consumer<Written> onWritten;
-  private final Supplier<Duration> age;
+  private volatile Supplier<Duration> age;
+  private EarlierCall earlierCall = EarlierCall.NONE;
   private @Nullable OutcomeUnknownException unknown;
 
   /** Whether the cluster has kept all keys since the first try. Null until a settle has said. */
@@ -66,13 +75,26 @@ final class Write {
     this.onWritten = onWritten;
   }
 
+  /** For a key that the caller gave. One of a client's own form came from a doubtful write. */
+  synchronized Written sendAsRepeat() {
+    Optional<Supplier<Duration>> known =
+        cluster.unsettled.ageOf(key).or(() -> IdempotencyKeys.madeAt(key).map(this::ageSince));
+    earlierCall = known.isPresent() ? EarlierCall.KNOWN : EarlierCall.POSSIBLE;
+    age = known.orElse(age);
+    return send();
+  }
+
   synchronized Written send() {
-    if (unknown != null && keyLeft().isNegative()) {
-      throw unknown;
+    if (isInDoubt() && keyLeft().isNegative()) {
+      throw unknown != null ? unknown : OutcomeUnknownException.forgotten(key);
     }
     Supplier<Duration> timeLeft = Transport.countdown(cluster.timeouts.write());
     if (unknown == null) {
-      cluster.unsettled.settleBefore(key, timeLeft);
+      try {
+        cluster.unsettled.settleBefore(key, timeLeft);
+      } catch (UnavailableException notSent) {
+        throw unappliedHere(notSent);
+      }
     }
     cluster.unsettled.setRepeating(key, true);
     try {
@@ -86,6 +108,24 @@ final class Write {
     return hasFilter;
   }
 
+  private boolean isInDoubt() {
+    return unknown != null || earlierCall == EarlierCall.KNOWN;
+  }
+
+  /** No try of this call was applied, which leaves nothing to settle. Another call's may be. */
+  private RuntimeException unappliedHere(RuntimeException failure) {
+    boolean isOfTheBatch = failure instanceof RefusedException refusal && refusal.isOfTheRequest();
+    return earlierCall == EarlierCall.NONE || (earlierCall == EarlierCall.POSSIBLE && isOfTheBatch)
+        ? failure
+        : new OutcomeUnknownException(key, this::send, failure);
+  }
+
+  private Supplier<Duration> ageSince(Instant firstTry) {
+    Duration before = Duration.between(firstTry, Instant.now());
+    Supplier<Duration> since = age;
+    return before.isNegative() ? since : () -> since.get().plus(before);
+  }
+
   private Written tryFor(Supplier<Duration> timeLeft) {
     Duration lapse = age.get().plus(cluster.timeouts.write()).plus(LATEST_START);
     boolean wasPassed = lapsesAtAge.updateAndGet(last -> last == null ? null : lapse) == null;
@@ -96,23 +136,24 @@ final class Write {
             () -> Collections.min(List.of(timeLeft.get(), keyLeft())));
     try {
       Written written = Written.of(call.run().json());
-      cluster.unsettled.remove(key);
+      cluster.unsettled.forget(key);
       onWritten.accept(written);
       return written;
     } catch (RuntimeException failure) {
       boolean definite = failure instanceof TesseraException && !call.mayHaveTakenEffect();
       if (isOfEveryTry(failure)) {
         cluster.unsettled.remove(key);
-        if (unknown != null || call.mayHaveTakenEffect()) {
+        if (isInDoubt() || call.mayHaveTakenEffect()) {
           // A key that is reused has another body's write.
           Optional<Written> own = confirmRefusal(timeLeft).filter(written -> !isKeyReused(failure));
+          cluster.unsettled.forget(key);
           own.ifPresent(onWritten);
           return own.orElseThrow(() -> failure);
         }
         throw failure;
       }
       if (definite && unknown == null) {
-        throw failure;
+        throw unappliedHere(failure);
       }
       unknown = new OutcomeUnknownException(key, this::send, failure);
       cluster.unsettled.add(key, this);

@@ -14,6 +14,8 @@ import tools.jackson.databind.JsonNode;
  * @param matched how many listings each {@link Operation#patchWhere} and {@link
  *     Operation#deleteWhere} selected, in order
  * @param rejected what {@link Session#writeSkippingInvalid} left out, in order
+ * @param spared beside each of {@code matched}, the near matches that the filter's words did not
+ *     select. It is empty unless some filter has words or a phrase.
  */
 public record Written(
     long seq,
@@ -21,7 +23,8 @@ public record Written(
     List<String> missing,
     List<String> stale,
     List<Long> matched,
-    List<Rejected> rejected) {
+    List<Rejected> rejected,
+    List<Long> spared) {
   /**
    * An invalid operation.
    *
@@ -35,6 +38,16 @@ public record Written(
           json.required("code").asString(),
           json.required("detail").asString());
     }
+  }
+
+  public Written(
+      long seq,
+      String token,
+      List<String> missing,
+      List<String> stale,
+      List<Long> matched,
+      List<Rejected> rejected) {
+    this(seq, token, missing, stale, matched, rejected, List.of());
   }
 
   public Written(
@@ -52,8 +65,13 @@ public record Written(
         answer.required("token").asString(),
         ids(answer.path("missing")),
         ids(answer.path("stale")),
-        answer.path("matched").valueStream().map(JsonNode::asLong).toList(),
-        answer.path("rejected").valueStream().map(Rejected::of).toList());
+        counts(answer.path("matched")),
+        answer.path("rejected").valueStream().map(Rejected::of).toList(),
+        counts(answer.path("spared")));
+  }
+
+  private static List<Long> counts(JsonNode list) {
+    return list.valueStream().map(JsonNode::asLong).toList();
   }
 
   private static List<String> ids(JsonNode list) {

@@ -39,7 +39,7 @@ final class Routes implements Application {
       Response.of("text/plain", new byte[0], 0)
           .withHeader(
               "access-control-allow-headers",
-              "authorization, content-type, traceparent, tracestate")
+              "authorization, content-type, tessera-cluster, tessera-retry, traceparent, tracestate")
           .withHeader("access-control-max-age", "7200");
 
   private final Map<String, Map<String, Endpoint>> byPathAndMethod = new HashMap<>();
