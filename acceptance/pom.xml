@@ -23,6 +23,13 @@
     </dependency>
     <dependency>
       <groupId>tessera</groupId>
+      <artifactId>tessera-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
       <artifactId>tessera-kafka</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

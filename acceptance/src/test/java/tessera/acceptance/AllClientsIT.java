@@ -49,22 +49,20 @@ class AllClientsIT {
   private final List<Puppet> clients = new ArrayList<>();
   private InstalledClients installed;
   private LocalCluster cluster;
-  private String access;
+  private Path ca;
+  private String key;
 
   @BeforeAll
   void start(@TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
     installed = InstalledClients.in(directory.resolve("project"));
     Path secrets = directory.resolve("secrets");
     tessera(0, "secrets", "create", secrets);
-    Path ca = Files.writeString(directory.resolve("ca.pem"), tessera(0, "secrets", "ca", secrets));
-    access =
-        "'ca':'%s','key':'%s'".formatted(ca, SecretsFile.read(secrets).strongestKey().secret());
+    ca = Files.writeString(directory.resolve("ca.pem"), tessera(0, "secrets", "ca", secrets));
+    key = SecretsFile.read(secrets).strongestKey().secret();
     cluster =
         LocalCluster.create(
             directory.resolve("cluster"), 2, Testbed.limits(60, 600, 0), Security.of(secrets));
-    clients.add(JavaPuppet.start());
-    clients.add(Puppet.start(installed, "puppet.py", ca));
-    clients.add(Puppet.start(installed, "puppet.mjs", ca));
+    clients.addAll(Puppet.all(installed, Map.of("NODE_EXTRA_CA_CERTS", ca.toString())));
   }
 
   @AfterAll
@@ -109,15 +107,8 @@ class AllClientsIT {
   }
 
   @Test
-  void anAbsentValueInJavaScriptWidensNoWriteAndDropsNoToken() throws Exception {
-    String file = "absent-values.mjs";
-    Process program =
-        installed
-            .command(file, Files.readString(Path.of("src/test/clients", file)))
-            .redirectErrorStream(true)
-            .start();
-    List<String> output = program.inputReader().readAllLines();
-    assertThat(program.waitFor()).as("%s", output).isZero();
+  void aPythonClientIsSafeAcrossAFork() throws Exception {
+    installed.run("forks.py", primary().address().http(), ca.toString(), key);
   }
 
   @Test
@@ -197,28 +188,28 @@ class AllClientsIT {
       expected = loader.export(Query.all().fresh()).stream().map(each -> each.id()).toList();
     }
     clients.forEach(AllClientsIT::restock);
-    List<String> tokens = each(client -> client.result("export", "'all':true").toString());
+    List<String> tokens = each(client -> client.result("export", "'request':{}").toString());
     clients.getFirst().result("write", put("{'id':'e7','stock':1}"));
 
     Map<Puppet, List<String>> exported = new HashMap<>();
     clients.forEach(client -> exported.put(client, new ArrayList<>()));
     for (LocalProcess node : cluster.nodes()) {
       node.kill();
-      each(client -> exported.get(client).addAll(take(client, 4123)));
+      each(client -> exported.get(client).addAll(client.take(4123)));
       node.start();
       awaitHealth();
     }
     LocalProcess paused = cluster.nodes().stream().filter(n -> !isPrimary(n)).findAny().get();
     paused.pause();
-    each(client -> exported.get(client).addAll(take(client, EXPORTED)));
+    each(client -> exported.get(client).addAll(client.take(EXPORTED)));
     paused.resume();
 
     for (int i = 0; i < clients.size(); i++) {
       Puppet client = clients.get(i);
       assertThat(exported.get(client).equals(expected)).as(client.name()).isTrue();
       client.result("write", put("{'id':'e8','stock':1}"));
-      client.result("export", "'since':" + tokens.get(i));
-      assertThat(take(client, EXPORTED)).contains("e7", "e8").doesNotContain("e9");
+      client.result("changes", "'since':" + tokens.get(i));
+      assertThat(client.take(EXPORTED)).contains("e7", "e8").doesNotContain("e9");
     }
   }
 
@@ -280,19 +271,15 @@ class AllClientsIT {
     return client.result("get", "'id':'" + client.name() + "'").required("stock").asInt();
   }
 
-  private static List<String> take(Puppet client, int count) {
-    return client.result("take", "'count':" + count).valueStream().map(JsonNode::asString).toList();
-  }
-
   private <T> List<T> each(Function<Puppet, T> action) {
     return clients.stream().gather(Gatherers.mapConcurrent(clients.size(), action)).toList();
   }
 
   private void connect(int writeTimeoutSeconds) {
-    String members =
-        "%s,'address':'%s','write_timeout_s':%d"
-            .formatted(access, primary().address().http(), writeTimeoutSeconds);
-    each(client -> client.result("connect", members));
+    String options =
+        "'ca':'%s','key':'%s','write_timeout_s':%d".formatted(ca, key, writeTimeoutSeconds);
+    String address = primary().address().http();
+    clients.forEach(client -> client.connect(address, options));
   }
 
   private void awaitHealth() throws InterruptedException {

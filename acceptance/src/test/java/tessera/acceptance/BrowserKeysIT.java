@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.SimpleFileServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +43,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** The manual's key for browsers. */
 @Timeout(600)
 class BrowserKeysIT {
+  private static final Path CLIENT =
+      Release.THIS.home().resolve("clients/javascript/dist").toAbsolutePath().normalize();
   private static final int IDS = 300;
   private static final int CURSOR_HEAD_BYTES = 3;
 
@@ -58,6 +62,10 @@ class BrowserKeysIT {
             0,
             "/",
             HttpHandlers.of(200, Headers.of("Content-Type", "text/html"), "<title>Shop</title>"));
+    boolean hasClient = Files.isDirectory(CLIENT);
+    if (hasClient) {
+      shop.createContext("/client/", SimpleFileServer.createFileHandler(CLIENT));
+    }
     shop.start();
     String origin = "http://127.0.0.1:" + shop.getAddress().getPort();
     String key =
@@ -86,6 +94,9 @@ class BrowserKeysIT {
         assertThat(web.send("POST", target, "{}").code()).as(target).isEqualTo("forbidden");
       }
       aPageSearches(origin, "https://" + admin.address(), key);
+      if (hasClient) {
+        soDoesTheClient(origin, admin.address(), key);
+      }
     } finally {
       shop.stop(0);
     }
@@ -175,6 +186,28 @@ class BrowserKeysIT {
       assertThat(browser.executeAsyncScript(script, node, key)).isEqualTo("shown");
       browser.get(origin.replace("127.0.0.1", "localhost"));
       assertThat(browser.executeAsyncScript(script, node, key)).isEqualTo("TypeError");
+    } finally {
+      browser.quit();
+    }
+  }
+
+  /** Its first try fails, and its second search names the cluster. */
+  private static void soDoesTheClient(String origin, String node, String key) {
+    String script =
+        """
+        const [node, key, done] = arguments;
+        let tries = 0;
+        const flaky = (url, request) => (tries++ ? fetch(url, request) : Promise.reject(new Error()));
+        import("/client/index.js").then(async ({connect}) => {
+          const shop = await connect(node, {key, discover: false, fetch: flaky});
+          await shop.suggest({q: "zi"});
+          return (await shop.search({q: "zither"})).hits.map(hit => hit.id).join();
+        }).then(done, error => done(String(error)));
+        """;
+    ChromeDriver browser = Chromium.open();
+    try {
+      browser.get(origin);
+      assertThat(browser.executeAsyncScript(script, node, key)).isEqualTo("shown");
     } finally {
       browser.quit();
     }

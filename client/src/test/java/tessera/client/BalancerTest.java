@@ -1,6 +1,7 @@
 package tessera.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.client.FakeCluster.hang;
 import static tessera.client.FakeCluster.page;
 import static tessera.client.FakeCluster.problem;
 import static tessera.client.FakeCluster.written;
@@ -9,14 +10,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.FakeCluster.Answer;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -89,20 +87,6 @@ class BalancerTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void connectingOutlastsTwoNodesThatFail(boolean hangs) {
-    var tries = new AtomicInteger();
-    balancer.intercept =
-        request ->
-            request.target().equals("/v1/cluster") && tries.getAndIncrement() < 2
-                ? hangs ? hang() : problem(503, "unavailable")
-                : null;
-    try (Tessera tessera = balancer.client().connect()) {
-      assertThat(tessera.cluster.nodes.all()).hasSize(FakeCluster.NODES + 1);
-    }
-  }
-
   @Test
   void oneLaggingNodeSendsNothingToTheListedAddresses() {
     var first = new AtomicBoolean(true);
@@ -167,10 +151,5 @@ class BalancerTest {
         .filter(node -> node.listed)
         .forEach(tessera.cluster::suspect);
     return tessera;
-  }
-
-  private static Answer hang() throws InterruptedException {
-    new CountDownLatch(1).await();
-    return FakeCluster.HANG_UP;
   }
 }

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,74 +17,98 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** Three nodes that answer as a test tells them to. Node 0 is the primary. */
-final class FakeCluster implements AutoCloseable {
-  static final int NODES = 3;
+/** Nodes, three by default, that answer as a test tells them to. Node 0 is the primary. */
+public final class FakeCluster implements AutoCloseable {
+  public static final int NODES = 3;
 
   /** Closes the connection without a word. */
-  static final Answer HANG_UP = new Answer(0, "");
+  public static final Answer HANG_UP = new Answer(0, "");
 
   static {
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
 
   /** {@code leftMillis} is how long it had until its deadline, by the clock that it met. */
-  record Seen(int node, String target, String key, String body, String cluster, long leftMillis) {
-    JsonNode json() {
+  public record Seen(
+      int node,
+      String target,
+      String key,
+      String body,
+      String cluster,
+      long leftMillis,
+      boolean isRetry) {
+    public JsonNode json() {
       return Reply.JSON.readTree(body);
+    }
+
+    public String path() {
+      return target.replaceFirst("\\?.*", "");
     }
   }
 
-  record Answer(int status, String body) {}
+  /** One that {@code staysOpen} is never ended. */
+  public record Answer(int status, String body, boolean staysOpen) {
+    public Answer(int status, String body) {
+      this(status, body, false);
+    }
+  }
 
-  interface Script {
+  public interface Script {
     Answer answer(Seen request) throws InterruptedException;
   }
 
   /** Every read and write, in order of arrival. */
-  final List<Seen> seen = new CopyOnWriteArrayList<>();
+  public final List<Seen> seen = new CopyOnWriteArrayList<>();
 
   /** The target of every request, of whatever kind. */
-  final List<String> asked = new CopyOnWriteArrayList<>();
+  public final List<String> asked = new CopyOnWriteArrayList<>();
 
-  volatile Script script = request -> page(1);
+  public volatile Script script = request -> page(1);
 
   /** Comes first for a request of whatever kind, unless it gives null. */
-  volatile Script intercept = request -> null;
+  public volatile Script intercept = request -> null;
 
-  volatile int unready = -1;
+  public volatile int unready = -1;
 
   /** Whether health checks and the like get no answer. */
-  volatile boolean silent;
+  public volatile boolean silent;
 
   /** The node that is listed under a name which the JDK refuses before any look-up. */
-  volatile int misnamed = -1;
+  public volatile int misnamed = -1;
 
-  volatile String id = "1";
+  public volatile String id = "1";
 
   /** For how many tenths of a second the script's answers trickle in. */
-  volatile int dripTenths;
+  public volatile int dripTenths;
+
+  /** How fast a request's body is read. */
+  public volatile int bytesPerTenth = Integer.MAX_VALUE;
 
   /** Where the nodes are said to be. */
-  volatile IntFunction<String> listedAt = this::address;
+  public volatile IntFunction<String> listedAt = this::address;
 
   /** Which clock a request to a node meets. Each is a day behind the one before. */
-  volatile IntUnaryOperator clockAt = node -> node;
+  public volatile IntUnaryOperator clockAt = node -> node;
 
   /** Requests that were refused for their deadlines, and that the script did not see. */
-  final AtomicInteger overdue = new AtomicInteger();
+  public final AtomicInteger overdue = new AtomicInteger();
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
-  FakeCluster() throws IOException {
-    for (int i = 0; i < NODES; i++) {
+  public FakeCluster() throws IOException {
+    this(NODES);
+  }
+
+  public FakeCluster(int nodes) throws IOException {
+    for (int i = 0; i < nodes; i++) {
       int node = i;
       var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       server.createContext("/", exchange -> serve(node, exchange));
@@ -93,15 +118,15 @@ final class FakeCluster implements AutoCloseable {
     }
   }
 
-  static Answer page(long snapshot) {
+  public static Answer page(long snapshot) {
     return new Answer(200, "{\"snapshot\":%d,\"token\":\"t%d\"}".formatted(snapshot, snapshot));
   }
 
-  static Answer written(long seq) {
+  public static Answer written(long seq) {
     return new Answer(200, "{\"seq\":%d,\"token\":\"t%d\",\"missing\":[]}".formatted(seq, seq));
   }
 
-  static Answer problem(int status, String code) {
+  public static Answer problem(int status, String code) {
     boolean retryable = status == 421 || status == 429 || status > 500;
     return new Answer(
         status,
@@ -109,7 +134,13 @@ final class FakeCluster implements AutoCloseable {
             .formatted(status, code, retryable));
   }
 
-  String address(int node) {
+  /** Never answers. */
+  public static Answer hang() throws InterruptedException {
+    Thread.sleep(Long.MAX_VALUE);
+    return HANG_UP;
+  }
+
+  public String address(int node) {
     return "127.0.0.1:" + servers.get(node).getAddress().getPort();
   }
 
@@ -117,11 +148,11 @@ final class FakeCluster implements AutoCloseable {
     return Tessera.builder(address(0));
   }
 
-  long seenBy(int node) {
+  public long seenBy(int node) {
     return seen.stream().filter(request -> request.node == node).count();
   }
 
-  Seen last() {
+  public Seen last() {
     return seen.get(seen.size() - 1);
   }
 
@@ -150,12 +181,16 @@ final class FakeCluster implements AutoCloseable {
             node,
             exchange.getRequestURI().toString(),
             exchange.getRequestHeaders().getFirst("Idempotency-Key"),
-            new String(exchange.getRequestBody().readAllBytes(), UTF_8),
+            bodyOf(exchange),
             exchange.getRequestHeaders().getFirst("Tessera-Cluster"),
-            leftMillis);
+            leftMillis,
+            exchange.getRequestHeaders().containsKey("Tessera-Retry"));
     try (exchange) {
       Answer answer = answer(request);
       if (!answer.equals(HANG_UP)) {
+        if (answer.status != 200 && answer.body.startsWith("{")) {
+          exchange.getResponseHeaders().set("Content-Type", "application/problem+json");
+        }
         exchange.sendResponseHeaders(answer.status, 0);
         for (int i = 0; i < dripTenths && seen.contains(request); i++) {
           exchange.getResponseBody().write(' ');
@@ -163,9 +198,24 @@ final class FakeCluster implements AutoCloseable {
           Thread.sleep(100);
         }
         exchange.getResponseBody().write(answer.body.getBytes(UTF_8));
+        if (answer.staysOpen) {
+          exchange.getResponseBody().flush();
+          hang();
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private String bodyOf(HttpExchange exchange) throws IOException {
+    var body = new ByteArrayOutputStream();
+    for (int most = bytesPerTenth; ; LockSupport.parkNanos(100_000_000)) {
+      byte[] piece = exchange.getRequestBody().readNBytes(most);
+      body.write(piece);
+      if (piece.length < most) {
+        return body.toString(UTF_8);
+      }
     }
   }
 
@@ -176,7 +226,7 @@ final class FakeCluster implements AutoCloseable {
       return intercepted;
     }
     if (silent && (request.target.startsWith("/health") || request.target.equals("/v1/cluster"))) {
-      Thread.sleep(Long.MAX_VALUE);
+      hang();
     }
     if (request.cluster != null && !request.cluster.equals(id)) {
       return problem(421, "wrong_cluster");
@@ -196,7 +246,7 @@ final class FakeCluster implements AutoCloseable {
     }
     if (request.target.equals("/v1/cluster")) {
       String nodes =
-          IntStream.range(0, NODES)
+          IntStream.range(0, servers.size())
               .mapToObj(
                   n ->
                       "{\"name\":\"n%d\",\"http\":\"%s\",\"serving\":true}"

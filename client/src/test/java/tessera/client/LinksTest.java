@@ -1,14 +1,11 @@
 package tessera.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.client.FakeCluster.page;
 import static tessera.client.FakeCluster.written;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,19 +72,5 @@ class LinksTest {
       tessera.put(Map.of("id", "a", "note", "x".repeat(200_000)));
     }
     assertThat(cluster.seen.size()).isLessThan(FakeCluster.NODES);
-  }
-
-  @Test
-  void aBalancerIsAskedAgainWhileATryHangsBehindIt() {
-    cluster.listedAt = node -> "pod_" + node + ":7400";
-    var first = new AtomicBoolean(true);
-    cluster.script =
-        request -> {
-          new CountDownLatch(first.getAndSet(false) ? 1 : 0).await();
-          return page(1);
-        };
-    try (Tessera tessera = cluster.client().connect()) {
-      assertThat(tessera.search(Query.all()).snapshot()).isEqualTo(1);
-    }
   }
 }

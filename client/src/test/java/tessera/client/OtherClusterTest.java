@@ -8,20 +8,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.FakeCluster.Answer;
 import tessera.client.FakeCluster.Script;
 
 class OtherClusterTest {
-  private static final String USE_TLS =
-      "{\"code\":\"invalid_request\",\"detail\":\"this node speaks only https://\"}";
-
   @AutoClose FakeCluster own;
   @AutoClose FakeCluster other;
 
@@ -32,62 +25,6 @@ class OtherClusterTest {
     other = new FakeCluster();
     other.id = "2";
     other.script = answersOf(2);
-  }
-
-  /** As through a tunnel. */
-  @Test
-  void listedAddressesThatLeadElsewhereGetNoWriteAndGiveNoAnswer() {
-    own.listedAt = other::address;
-    try (Tessera tessera = own.client().connect()) {
-      for (int i = 0; i < 20; i++) {
-        assertThat(tessera.delete("a").seq()).isEqualTo(1);
-      }
-      assertThat(other.seen).noneMatch(request -> request.target().equals("/v1/writes"));
-    }
-    try (Tessera tessera = own.client().connect()) {
-      assertThat(tessera.search(Query.all()).snapshot()).isEqualTo(1);
-    }
-    try (Tessera tessera = own.client().connect();
-        ExportStream export = tessera.export(Query.all())) {
-      assertThat(export.snapshot()).isEqualTo(1);
-    }
-  }
-
-  /** As a web server does, or a node that wants TLS. */
-  @ParameterizedTest
-  @CsvSource({"404,", "404,not_found", "400,invalid_request", "401,unauthenticated"})
-  void aStrangersRefusalAtAListedAddressSettlesNothing(int status, String code) {
-    other.intercept =
-        request -> code == null ? new Answer(status, "<html>") : problem(status, code);
-    own.listedAt = other::address;
-    try (Tessera tessera = own.client().connect()) {
-      assertThat(tessera.search(Query.all()).snapshot()).isEqualTo(1);
-    }
-    try (Tessera tessera = own.client().connect();
-        ExportStream export = tessera.export(Query.all())) {
-      assertThat(export.snapshot()).isEqualTo(1);
-    }
-    try (Tessera tessera = own.client().connect()) {
-      var refused = new AtomicBoolean();
-      own.intercept =
-          request ->
-              request.target().equals("/v1/writes") && !refused.getAndSet(true)
-                  ? problem(503, "unavailable")
-                  : null;
-      assertThat(tessera.delete("a").seq()).isEqualTo(1);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"<html>", USE_TLS})
-  void norDoesItWhereTheStrangerHasTakenThePrimarysAddressUnnoticed(String body) {
-    try (Tessera tessera = Tessera.connect(own.address(1))) {
-      while (own.seen.isEmpty() || own.last().node() != 0) {
-        assertThat(tessera.delete("a").seq()).isEqualTo(1);
-      }
-      own.intercept = request -> request.node() == 0 ? new Answer(400, body) : null;
-      assertThat(tessera.delete("a").seq()).isEqualTo(1);
-    }
   }
 
   @Test
@@ -107,15 +44,6 @@ class OtherClusterTest {
       assertThat(own.seen)
           .filteredOn(request -> request.body().contains("kettle"))
           .hasSize(searches);
-    }
-  }
-
-  @Test
-  void whenEveryAddressHasPassedToAnotherClusterAWriteFailsAndIsNotApplied() {
-    try (Tessera tessera = own.client().writeTimeout(Duration.ofSeconds(1)).connect()) {
-      own.id = "2";
-      assertThatThrownBy(() -> tessera.delete("a")).isInstanceOf(TesseraException.class);
-      assertThat(own.seen).isEmpty();
     }
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.client.FakeCluster.page;
 import static tessera.client.FakeCluster.problem;
-import static tessera.client.FakeCluster.written;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -130,97 +129,6 @@ class ReadsTest {
   }
 
   @Test
-  void theClientCarriesItsNewestWriteAndASessionItsNewestReadToo() {
-    Session session = tessera.session();
-    cluster.script = request -> written(7);
-    tessera.delete("a");
-    cluster.script = request -> written(5);
-    tessera.write("an old key", List.of(Operation.delete("a")));
-    cluster.script = request -> page(9);
-
-    assertThat(List.of(tokenSentBy(tessera), tokenSentBy(tessera))).containsExactly("t7", "t7");
-    assertThat(List.of(tokenSentBy(session), tokenSentBy(session))).containsExactly("", "t9");
-    assertThat(tokenSentBy(tessera.session("t8"))).isEqualTo("t8");
-    session.search(Query.all().at(3));
-    assertThat(cluster.last().json().has("token")).isFalse();
-  }
-
-  @Test
-  void aSessionFollowsAReadThatChoseItsSnapshotButNeverBackwards() {
-    cluster.script = request -> page(request.json().path("at").asLong(6));
-    Session session = tessera.session();
-    session.search(Query.all().at(9));
-    session.search(Query.all().at(3));
-    assertThat(tokenSentBy(session)).isEqualTo("t9");
-
-    Session later = tessera.session("t5");
-    later.search(Query.all().at(9));
-    assertThat(later.token()).contains("t9");
-    Session earlier = tessera.session("t5");
-    earlier.search(Query.all().at(3));
-    assertThat(earlier.token()).contains("t6");
-  }
-
-  @Test
-  void aReadWithATokenOfItsOwnKeepsTheSessionsToo() {
-    cluster.script =
-        request -> page(Long.parseLong(request.json().path("token").asString("t6").substring(1)));
-    Session session = tessera.session();
-    session.search(Query.all());
-    assertThat(session.search(Query.all().with("token", "t2")).snapshot()).isEqualTo(6);
-    assertThat(session.search(Query.all().with("token", "t8")).snapshot()).isEqualTo(8);
-  }
-
-  @Test
-  void aRepeatedOldWriteDoesNotTakeASessionBack() {
-    cluster.script = request -> request.key() == null ? page(9) : written(5);
-    Session session = tessera.session("t8");
-    session.write("an old key", List.of(Operation.delete("a")));
-    assertThat(session.token()).contains("t9");
-  }
-
-  @Test
-  void aLostWriteIsReportedOnce() {
-    cluster.script = request -> request.json().has("token") ? problem(410, "write_lost") : page(1);
-    Session session = tessera.session("t8");
-    assertThatThrownBy(() -> session.search(Query.all())).hasMessageContaining("write_lost");
-    assertThat(session.search(Query.all()).snapshot()).isEqualTo(1);
-  }
-
-  @Test
-  void aRefusedCursorCostsTheTokenOnlyIfThatIsRefusedToo() {
-    Query paged = Query.all().after("old").newest();
-    var foreign =
-        new FakeCluster.Answer(
-            400, "{\"code\":\"invalid_request\",\"detail\":\"token: another cluster's\"}");
-    for (FakeCluster.Answer refusal : List.of(problem(410, "write_lost"), foreign)) {
-      Session session = tessera.session("t8");
-      cluster.script = request -> request.body().contains("old") ? refusal : page(8);
-      assertThatThrownBy(() -> session.search(paged)).isInstanceOf(RefusedException.class);
-      assertThat(session.token()).contains("t8");
-      assertThatThrownBy(() -> session.search(List.of(Query.all(), paged)))
-          .isInstanceOf(RefusedException.class);
-      assertThat(session.token()).contains("t8");
-
-      cluster.script = request -> refusal;
-      assertThatThrownBy(() -> session.search(paged)).isInstanceOf(RefusedException.class);
-      assertThat(session.token()).isEmpty();
-    }
-  }
-
-  @Test
-  void aReadThatChoosesItsSnapshotDoesNotHideALostWrite() {
-    for (Query query : List.of(Query.all().at(9), Query.all().with("token", "t9"))) {
-      Session session = tessera.session();
-      cluster.script = request -> written(5);
-      session.delete("a");
-      cluster.script =
-          request -> request.body().contains("t5") ? problem(410, "write_lost") : page(9);
-      assertThatThrownBy(() -> session.search(query)).hasMessageContaining("write_lost");
-    }
-  }
-
-  @Test
   void aQueryIsTheApisJson() {
     Query query =
         Query.of("red kettle")
@@ -236,20 +144,6 @@ class ReadsTest {
                 + "'created':[{'gt':'1970-01-01T00:00:00Z'}]},"
                 + "'exclude':{'condition':['used','broken']},'sort':'stock:desc','fields':['title']}");
     assertThatThrownBy(() -> query.where("price", 3)).hasMessageContaining("already names price");
-  }
-
-  @Test
-  void connectingFailsAtOnceWhenNoNodeListens() {
-    cluster.close();
-    assertThatThrownBy(() -> cluster.client().readTimeout(Duration.ofDays(1)).connect())
-        .isInstanceOf(UnavailableException.class);
-    assertThatThrownBy(() -> Tessera.builder("http://127.0.0.1:1"))
-        .hasMessageContaining("HOST:PORT");
-  }
-
-  private String tokenSentBy(Session session) {
-    session.search(Query.all());
-    return cluster.last().json().path("token").asString("");
   }
 
   private void search(int times) {

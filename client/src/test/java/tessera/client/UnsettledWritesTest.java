@@ -8,7 +8,6 @@ import static tessera.client.FakeCluster.written;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -57,16 +56,9 @@ class UnsettledWritesTest {
   }
 
   @Test
-  void ifItWasAppliedItsSessionReadsIt() {
-    settleWith(written(7));
-    tessera.session().write("new", BATCH);
-    assertThat(tessera.token()).contains("t7");
-  }
-
-  @Test
   void noWriteIsSentWhileItCannotBeSettled() {
     settleWith(problem(504, "outcome_unknown"));
-    assertThatThrownBy(() -> tessera.write("new", BATCH)).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> tessera.write(BATCH)).isInstanceOf(UnavailableException.class);
     assertThat(cluster.seen).isNotEmpty().allMatch(request -> request.target().equals(SETTLE));
 
     settleWith(written(7));
@@ -75,65 +67,13 @@ class UnsettledWritesTest {
   }
 
   @Test
-  void aRepeatIsNotTheNextWrite() {
-    settleWith(SETTLED);
-    tessera.write("old", BATCH);
-    tessera.write("new", BATCH);
-    assertSent("/v1/writes old", "/v1/writes new");
-  }
-
-  @Test
   void aRepeatThatIsTurnedAwayLeavesItOpen() {
     cluster.script = request -> problem(401, "unauthorized");
-    assertThatThrownBy(() -> tessera.write("old", BATCH)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> tessera.write("old", BATCH))
+        .isInstanceOf(OutcomeUnknownException.class);
     settleWith(SETTLED);
     tessera.write("new", BATCH);
     assertSent("/v1/writes old", SETTLE + " old", "/v1/writes new");
-  }
-
-  @Test
-  void theCallerMaySettleIt() {
-    settleWith(SETTLED);
-    assertThat(tessera.settle("old", Instant.now())).isEmpty();
-    tessera.write("new", BATCH);
-    assertSent(SETTLE + " old", "/v1/writes new");
-
-    settleWith(written(9));
-    assertThat(tessera.settle("new")).map(Written::seq).contains(9L);
-  }
-
-  @Test
-  void aKeyThatMayHaveBeenForgottenIsNotCalledUnapplied() {
-    settleWith(SETTLED);
-    tessera.write(BATCH);
-    String recent = cluster.last().key();
-    assertThat(tessera.settle(recent)).isEmpty();
-
-    long now = System.currentTimeMillis();
-    long tooLong = Write.KEY_LIFE.toMillis() + 1;
-    String old = IdempotencyKeys.create(now - tooLong);
-    assertThatThrownBy(() -> tessera.settle(old)).isInstanceOf(OutcomeUnknownException.class);
-
-    settleWith(written(7));
-    assertThat(tessera.settle(old)).map(Written::seq).contains(7L);
-  }
-
-  @Test
-  void aCallersKeyOfUnknownAgeIsNotCalledUnapplied() {
-    settleWith(SETTLED);
-    tessera.write("applied", BATCH);
-    assertThatThrownBy(() -> tessera.settle("applied")).isInstanceOf(OutcomeUnknownException.class);
-    // Another process may have sent it long before this one did.
-    assertThatThrownBy(() -> tessera.settle("old")).isInstanceOf(OutcomeUnknownException.class);
-  }
-
-  @Test
-  void norIsOneFromBeforeARecoveryThatGaveUpKeys() {
-    settleWith(
-        new Answer(409, "{\"code\":\"settled\",\"remembered\":true,\"keys_kept_ms\":120000}"));
-    assertThat(tessera.settle("since", Instant.now())).isEmpty();
-    assertThatThrownBy(() -> tessera.settle("old", Instant.now().minusSeconds(121)))
-        .isInstanceOf(OutcomeUnknownException.class);
   }
 
   @ParameterizedTest
@@ -160,30 +100,6 @@ class UnsettledWritesTest {
 
     assertThatThrownBy(unknown::repeat)
         .isInstanceOf(keptMillis < 60_000 ? OutcomeUnknownException.class : RefusedException.class);
-  }
-
-  @Test
-  void aRefusalIsNotFinalIfTheSettleThenFindsTheWrite() {
-    settleWith(SETTLED);
-    tessera.write("first", BATCH);
-    var tries = new AtomicLong();
-    cluster.script =
-        request -> {
-          if (request.target().equals(SETTLE)) {
-            return written(7);
-          }
-          return tries.incrementAndGet() == 1 ? FakeCluster.HANG_UP : SETTLED;
-        };
-
-    assertThat(tessera.write("late", BATCH).seq()).isEqualTo(7);
-  }
-
-  @Test
-  void theCallerMayGiveAKeysAge() {
-    settleWith(SETTLED);
-    assertThat(tessera.settle("theirs", Instant.now())).isEmpty();
-    assertThatThrownBy(() -> tessera.settle("old", Instant.now().minus(Write.KEY_LIFE)))
-        .isInstanceOf(OutcomeUnknownException.class);
   }
 
   @Test
@@ -247,21 +163,15 @@ class UnsettledWritesTest {
     settleWith(
         new Answer(
             504, "{\"code\":\"outcome_unknown\",\"detail\":\"the primary's disk is full\"}"));
-    assertThatThrownBy(() -> tessera.write("new", BATCH)).isInstanceOf(UnavailableException.class);
-    assertThat(cluster.seen).noneMatch(seen -> seen.key().equals("new"));
+    assertThatThrownBy(() -> tessera.write(BATCH)).isInstanceOf(UnavailableException.class);
+    assertThat(cluster.seen)
+        .noneMatch(seen -> seen.target().equals("/v1/writes") && !seen.key().equals("put"));
 
     nanos.set(Duration.ofSeconds(10).toNanos());
     assertThat(tessera.write("new", BATCH).seq()).isEqualTo(9);
 
     settleWith(SETTLED);
     assertThatThrownBy(unknown::repeat).isInstanceOf(RefusedException.class);
-  }
-
-  @Test
-  void aWriteThatARecoveryGaveUpHoldsNoLaterOne() {
-    settleWith(problem(410, "write_lost"));
-    tessera.write("new", BATCH);
-    assertSent(SETTLE + " old", "/v1/writes new");
   }
 
   private void settleWith(Answer answer) {

@@ -39,22 +39,6 @@ class WritesTest {
         new Answer(503, "<html>from a proxy</html>"));
   }
 
-  @Test
-  void everyTryHasTheSameKeyAndBody() {
-    answer(HANG_UP, problem(429, "overloaded"), problem(504, "outcome_unknown"), written(4));
-    assertThat(tessera.delete("a").seq()).isEqualTo(4);
-    assertThat(cluster.seen.get(0).node()).isZero();
-    assertThat(cluster.seen).hasSize(4).extracting(Seen::key).containsOnly(cluster.last().key());
-    assertThat(cluster.seen).extracting(Seen::body).containsOnly("{\"delete\":{\"id\":\"a\"}}\n");
-  }
-
-  @Test
-  void aShedWriteIsNotPressedOnThePrimaryThroughOtherNodes() {
-    answer(problem(429, "overloaded"), problem(429, "overloaded"), written(4));
-    tessera.delete("a");
-    assertThat(cluster.seen).extracting(Seen::node).containsExactly(0, 0, 0);
-  }
-
   @ParameterizedTest
   @MethodSource("openOutcomes")
   void noRefusalOverrulesAnOpenOutcome(Answer first) {
@@ -86,12 +70,6 @@ class WritesTest {
           return problem(400, "invalid_request");
         };
     assertThatThrownBy(() -> tessera.delete("a")).isInstanceOf(OutcomeUnknownException.class);
-  }
-
-  @Test
-  void aWriteThatEveryTryRefusedIsNotApplied() {
-    answer(problem(503, "unavailable"), problem(429, "overloaded"), problem(413, "too_large"));
-    assertThatThrownBy(() -> tessera.delete("a")).isInstanceOf(RefusedException.class);
   }
 
   @Test
