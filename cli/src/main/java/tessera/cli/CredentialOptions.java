@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.client.Credentials;
+import tessera.cluster.secrets.ReservedName;
 import tessera.cluster.secrets.SecretsFile;
 
 /** How a command proves itself to nodes. No option takes a key itself, which {@code ps} shows. */
@@ -32,6 +34,9 @@ final class CredentialOptions {
       description = "Trust the certificates in this PEM file. Default: those that the JVM trusts.")
   @Nullable Path authorities;
 
+  /** Whether to ask for the certificate that nodes show each other. It needs an IP address. */
+  boolean asksAsANode;
+
   Credentials credentials() throws IOException {
     String key = key();
     if (key.isEmpty()) {
@@ -44,9 +49,11 @@ final class CredentialOptions {
     if (authorities != null) {
       return Credentials.of(key, authorities);
     }
-    return secrets == null
-        ? Credentials.of(key)
-        : Credentials.of(key, SecretsFile.read(secrets).authority().memberContext());
+    if (secrets == null) {
+      return Credentials.of(key);
+    }
+    SSLContext member = SecretsFile.read(secrets).authority().memberContext();
+    return Credentials.of(key, asksAsANode ? ReservedName.askedBy(member) : member);
   }
 
   private String key() throws IOException {

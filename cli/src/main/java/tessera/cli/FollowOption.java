@@ -45,15 +45,21 @@ final class FollowOption {
   }
 
   private static Source ask(Address address, @Nullable Path secrets) throws IOException {
-    var node = new TargetNode();
-    node.address = address;
-    node.login = new CredentialOptions();
-    node.login.secrets = secrets;
-    JsonNode answer = node.ask(NodeClient::asSource);
+    JsonNode answer = nodeAt(address, secrets).ask(NodeClient::asSource);
     return new Source(
         Long.parseLong(answer.path("id").asString()),
         Long.parseLong(answer.path("cluster_id").asString()),
         answer.path("partitions").asInt(),
         answer.path("peers").valueStream().map(JsonNode::asString).toList());
+  }
+
+  /** The secrets are enough, whatever certificate the source shows its own clients. */
+  private static TargetNode nodeAt(Address address, @Nullable Path secrets) throws IOException {
+    var node = new TargetNode();
+    node.address = secrets == null ? address : address.byIp();
+    node.login = new CredentialOptions();
+    node.login.secrets = secrets;
+    node.login.asksAsANode = true;
+    return node;
   }
 }

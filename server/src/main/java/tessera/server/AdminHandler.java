@@ -26,6 +26,7 @@ import tessera.index.Json;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
 import tessera.server.http.Response;
+import tessera.server.read.ReadProxy;
 import tessera.store.StoreStats;
 import tessera.store.id.GroupId;
 import tessera.store.read.StorageReport;
@@ -38,11 +39,13 @@ final class AdminHandler {
   static final Duration SETTLING = Duration.ofMillis(100);
 
   private final Service service;
+  private final ReadProxy proxy;
   private final Metrics metrics;
   private final ClusterMetrics clusterMetrics;
   private volatile boolean draining;
 
-  AdminHandler(Service service, Metrics metrics) {
+  AdminHandler(Service service, ReadProxy proxy, Metrics metrics) {
+    this.proxy = proxy;
 
     this.service = service;
     this.metrics = metrics;
@@ -70,6 +73,10 @@ final class AdminHandler {
     Optional<String> unready = heir.isPresent() ? Optional.empty() : service.unready();
     if (unready.isPresent()) {
       throw LAGGING.because("this node " + unready.get());
+    }
+    Optional<String> failure = proxy.failure();
+    if (failure.isPresent()) {
+      throw LAGGING.because("this node must pass its reads on, and cannot: " + failure.get());
     }
     exchange.respond(Response.json(Json.MAPPER.createObjectNode().put("ready", true)));
   }

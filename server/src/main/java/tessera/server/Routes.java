@@ -121,7 +121,7 @@ final class Routes implements Application {
     Response openApi = Resources.read("openapi.yaml", "application/yaml");
     add(PUBLIC, "GET", "/openapi.yaml", "openapi", exchange -> exchange.respond(openApi));
 
-    admin = new AdminHandler(service, metrics);
+    admin = new AdminHandler(service, proxy, metrics);
     add(PUBLIC, "GET", "/health/live", "live", admin::live);
     add(PUBLIC, "GET", "/health/ready", "ready", admin::ready);
     // This is what HAProxy's health check asks, unless it is told otherwise.

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import javax.net.ssl.SSLContext;
@@ -25,6 +26,7 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.cluster.secrets.ReservedName;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
 import tessera.server.http.Https;
@@ -43,6 +45,7 @@ public final class SecretsReloader implements AutoCloseable {
 
   private final Path file;
   private final ServerCertificate certificate;
+  private final ServerCertificate forNodes;
   private final ApiKeyPolicy keys;
   private final Https https;
   private final SSLContext toOtherNodes;
@@ -55,6 +58,7 @@ public final class SecretsReloader implements AutoCloseable {
 
   private Secrets secrets;
   private Object certificateVersion;
+  private Object forNodesVersion;
   private volatile Instant expiry;
 
   /** Fails unless both can be used now. */
@@ -65,14 +69,18 @@ public final class SecretsReloader implements AutoCloseable {
     keys = new ApiKeyPolicy(secrets.keys());
     certificateVersion = certificate.version();
     ServerCertificate.Loaded loaded = certificate.load();
-    https = new Https(loaded.context());
-    toOtherNodes = trusting(secrets.authority().certificate(), loaded.chain());
+    forNodes = new ServerCertificate.Own(secrets.authority(), Set.of(ReservedName.NAME));
+    forNodesVersion = forNodes.version();
+    https = new Https(loaded.context(), forNodes.load().context());
+    toOtherNodes =
+        ReservedName.askedBy(trusting(secrets.authority().certificate(), loaded.chain()));
     expiry = loaded.expiry();
     var _ =
         thread.scheduleWithFixedDelay(
             () -> {
               attempt("keys", this::refreshKeys);
               attempt("certificate", this::refreshCertificate);
+              attempt("certificate for nodes", this::refreshForNodes);
             },
             INTERVAL_MILLIS,
             INTERVAL_MILLIS,
@@ -85,7 +93,8 @@ public final class SecretsReloader implements AutoCloseable {
   }
 
   /**
-   * Another node's certificate is the cluster's own, or from this one's issuer, or a public one.
+   * A node of 0.6.0 knows no {@link ReservedName}. Its certificate is the cluster's own, or from
+   * this one's issuer, or a public one.
    */
   private static SSLContext trusting(X509Certificate authority, List<X509Certificate> ownChain)
       throws IOException {
@@ -124,6 +133,14 @@ public final class SecretsReloader implements AutoCloseable {
       expiry = loaded.expiry();
       certificateVersion = version;
       LOG.info("Showing clients a renewed certificate");
+    }
+  }
+
+  private void refreshForNodes() throws IOException {
+    Object version = forNodes.version();
+    if (!version.equals(forNodesVersion)) {
+      https.replaceForNodes(forNodes.load().context());
+      forNodesVersion = version;
     }
   }
 

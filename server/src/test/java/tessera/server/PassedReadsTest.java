@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -25,6 +26,7 @@ import tessera.cluster.api.Heir;
 import tessera.cluster.api.StandIns;
 import tessera.cluster.secrets.Access;
 import tessera.cluster.secrets.ApiKey;
+import tessera.cluster.secrets.Certificates;
 import tessera.cluster.secrets.KeyLimits;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
@@ -209,6 +211,83 @@ class PassedReadsTest extends ServerFixture {
 
     try (Export export = client.export("{\"fields\":[\"title\"]}")) {
       assertThat(lastLineOf(export)).isEqualTo("{\"done\":true,\"count\":2000}");
+    }
+  }
+
+  @Test
+  void aSnapshotFromBeforeTheMoveIsServedHereForAsLongAsItIsKept() throws IOException {
+    service.partitions = null;
+    stock(5, 0);
+    JsonNode page = ok(client.search("{\"limit\":2}"));
+    String next = "{\"limit\":2,\"after\":" + page.required("next") + "}";
+    JsonNode second = ok(client.search(next));
+    service.commit("{\"delete\":{\"id\":\"own\"}}");
+    old.stock(1, 0);
+    old.stock(1, 0);
+    old.service.reclaimBefore(3);
+    handOverTo(FakeService.token(3), List.of(addressOf(old)), List.of());
+
+    assertThat(ok(client.search(next))).isEqualTo(second);
+    assertThat(
+            ok(call("POST /v1/searches", "{\"searches\":[" + next + "]}"))
+                .required("snapshot")
+                .asLong())
+        .isEqualTo(2);
+    ok(call("GET /v1/listings/own?at=2", ""));
+
+    service.reclaimBefore(3);
+    old.service.reclaimBefore(0);
+    assertThat(call("GET /v1/listings/own?at=2", "").code())
+        .as("the heir's answer")
+        .isEqualTo("not_found");
+  }
+
+  @Test
+  void anHeirIsReachedWhateverCertificateItShowsItsClients(@TempDir Path directory)
+      throws Exception {
+    Secrets secrets = Secrets.generate();
+    Path file = directory.resolve("secrets");
+    SecretsFile.create(file, secrets);
+    Set<String> hosts = Set.of("127.0.0.1", "localhost");
+    try (var own =
+            new SecretsReloader(file, new ServerCertificate.Own(secrets.authority(), hosts));
+        var company =
+            new SecretsReloader(
+                file, new ServerCertificate.Own(Certificates.newAuthority(), hosts))) {
+      restart(own.listenerSettings(new InetSocketAddress(LOOPBACK, 0)));
+      old.restart(company.listenerSettings(new InetSocketAddress(LOOPBACK, 0)));
+      var credentials =
+          Credentials.of(secrets.strongestKey().secret(), secrets.authority().memberContext());
+      try (var shopper = new NodeClient(addressOf(this), credentials)) {
+        for (String host : hosts) {
+          handOverTo(
+              FakeService.token(1),
+              List.of(host + ":" + old.server.address().getPort()),
+              List.of());
+          ok(shopper.get("k1"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aNodeThatCannotPassItsReadsOnLeavesTheRotationUntilItCan() throws IOException {
+    try (var closed = new ServerSocket(0, 1, LOOPBACK)) {
+      handOverTo(FakeService.token(1), List.of("127.0.0.1:" + closed.getLocalPort()), List.of());
+    }
+    await("the node is not ready", () -> !isReady());
+    assertProblem(call("GET /health/ready", ""), 503, "lagging", "must pass its reads on");
+
+    handOverTo(FakeService.token(1), List.of(addressOf(old)), List.of());
+
+    await("the node is ready", this::isReady);
+  }
+
+  private boolean isReady() {
+    try {
+      return call("GET /health/ready", "").isOk();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -35,6 +35,7 @@ import tessera.cluster.secrets.ApiKey;
 import tessera.cluster.secrets.Authority;
 import tessera.cluster.secrets.Certificates;
 import tessera.cluster.secrets.KeyLimits;
+import tessera.cluster.secrets.ReservedName;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
 import tessera.cluster.secrets.SecretsFormat;
@@ -217,6 +218,12 @@ class SecretsTest extends ServerFixture {
     serveWith(given);
     assertThat(trusts(first)).isTrue();
     assertThat(trusts(secrets.authority())).isFalse();
+    var asANode = ReservedName.askedBy(secrets.authority().memberContext());
+    try (var follower =
+        new NodeClient(
+            client.address(), Credentials.of(secrets.strongestKey().secret(), asANode))) {
+      ok(follower.status());
+    }
 
     Authority second = Certificates.newAuthority();
     Certificates.Issued renewed = Certificates.issue(second, HOSTS);

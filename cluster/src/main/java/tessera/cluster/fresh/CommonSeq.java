@@ -52,6 +52,15 @@ public final class CommonSeq implements ReadPoint {
         && !self.deposition().hasHappened();
   }
 
+  /** A cluster that has moved hears no vouch, but keeps its snapshots for those who use them. */
+  @Override
+  public boolean servesNamedSnapshots() {
+    return isServing()
+        || (self.store().lineage().role() == Lineage.Role.RELAYING
+            && ofGroup.isServing()
+            && !self.deposition().hasHappened());
+  }
+
   @Override
   public Optional<String> obstacle() {
     if (self.deposition().hasHappened()) {

@@ -9,6 +9,11 @@ public interface ReadPoint {
   /** A read must ask before it takes its snapshot. */
   boolean isServing();
 
+  /** The same for a read that names its snapshot. */
+  default boolean servesNamedSnapshots() {
+    return isServing();
+  }
+
   /** What keeps it from serving, if that lies with other nodes. */
   default Optional<String> obstacle() {
     return Optional.empty();

@@ -69,6 +69,11 @@ public record Address(String host, int port) {
     return new InetSocketAddress(InetAddress.getByName(host), port);
   }
 
+  /** The same with the IP address that its host has now. */
+  public Address byIp() throws UnknownHostException {
+    return new Address(resolve().getAddress(), port);
+  }
+
   /** Fails, naming the address, if a server could not listen here now. */
   public void requireFree() throws IOException {
     try (var probe = new ServerSocket()) {

@@ -129,7 +129,7 @@ public final class SnapshotSelector {
   }
 
   private void requireServing(ReadConsistency terms) {
-    if (point.isServing()) {
+    if (terms.at().isPresent() ? point.servesNamedSnapshots() : point.isServing()) {
       return;
     }
     // However far behind this node is, a snapshot that it knows reclaimed is gone everywhere.

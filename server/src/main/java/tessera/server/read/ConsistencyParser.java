@@ -63,6 +63,15 @@ final class ConsistencyParser {
     return consistencyParser.agreed();
   }
 
+  /** The terms of a read of any kind, whose other members it leaves unchecked. */
+  static ReadConsistency ofAnyRead(Arguments arguments) {
+    var parser = new ConsistencyParser(arguments);
+    List<Arguments> searches =
+        arguments.has("searches") ? arguments.takeObjects("searches") : List.of(arguments);
+    searches.forEach(each -> parser.follow(takeCursor(each), each.takeFlag("newest")));
+    return parser.agreed();
+  }
+
   /** Takes the token after which changes are wanted, if there is one. The snapshot must hold it. */
   @Nullable ExportToken takeSince(Arguments arguments) {
     String since = arguments.takeText("since");

@@ -5,6 +5,7 @@ import static tessera.index.Refusal.Code.OVERLOADED;
 
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
@@ -28,11 +30,15 @@ import tessera.cluster.api.Partitions;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.api.Service;
 import tessera.cluster.api.StandIns;
+import tessera.cluster.net.Address;
+import tessera.cluster.secrets.ReservedName;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.server.http.Arguments;
 import tessera.server.http.Exchange;
+import tessera.server.http.Problem;
 import tessera.store.id.Token;
+import tessera.store.read.Snapshot;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectWriter;
@@ -69,6 +75,7 @@ public final class ReadProxy implements AutoCloseable {
   private final Service service;
   private final Optional<SSLContext> tls;
   private final HeirsSnapshots ofHeir = new HeirsSnapshots();
+  private final StandInProbe probe = new StandInProbe(this);
   private final Semaphore openReads = new Semaphore(MAX_OPEN_READS);
   private @Nullable HttpClient http;
 
@@ -126,12 +133,66 @@ public final class ReadProxy implements AutoCloseable {
   private Consumer<Exchange> or(
       Consumer<Exchange> own, BiFunction<Exchange, ObjectNode, Target> form) {
     return exchange -> {
-      if (nodes().takeReads() && !exchange.isRehearsal()) {
+      if (nodes().takeReads() && !exchange.isRehearsal() && !isOfOwnSnapshot(exchange)) {
         pass(exchange, members -> form.apply(exchange, members));
       } else {
         own.accept(exchange);
       }
     };
+  }
+
+  /** The heir has not pinned the snapshots from before the move, which this cluster still keeps. */
+  private boolean isOfOwnSnapshot(Exchange exchange) {
+    Token last = service.heir().map(Heir::last).orElse(null);
+    if (last == null) {
+      return false;
+    }
+    ReadConsistency terms;
+    try {
+      terms = ConsistencyParser.ofAnyRead(Arguments.of(exchange));
+    } catch (Refusal malformed) {
+      return false;
+    }
+    if (terms.at().orElse(Long.MAX_VALUE) > last.seq()
+        || terms.tokens().stream().anyMatch(token -> token.epoch().isAfter(last.epoch()))) {
+      return false;
+    }
+    CompletableFuture<Snapshot> pinned = service.read(terms);
+    var _ = pinned.thenAccept(Snapshot::close);
+    return !pinned.isCompletedExceptionally() || Problem.of(pinned.exceptionNow()).retryable();
+  }
+
+  /** Why the reads that it passes on would all fail, if it passes them on and they would. */
+  public Optional<String> failure() {
+    if (!nodes().takeReads()) {
+      return Optional.empty();
+    }
+    // In an upgrade it also turns to nodes that are not ready.
+    return probe.lastFailure(service.heir().isPresent() ? "/health/ready" : "/health/live");
+  }
+
+  HttpRequest.Builder newRequest() {
+    return HttpRequest.newBuilder().header("Tessera-Cluster", Long.toString(service.clusterId()));
+  }
+
+  /**
+   * An heir is asked for its {@link ReservedName}, which the previous release lacks. It may block.
+   */
+  URI uriOf(String node, String pathAndQuery) {
+    if (tls.isEmpty()) {
+      return URI.create("http://" + node + pathAndQuery);
+    }
+    String host = service.heir().isPresent() ? byIp(node) : node;
+    return URI.create("https://" + host + pathAndQuery);
+  }
+
+  private static String byIp(String node) {
+    try {
+      return Address.parse(node).byIp().toString();
+    } catch (UnknownHostException unknown) {
+      // The request then fails as any to a node that is out of reach does.
+      return node;
+    }
   }
 
   StandIns nodes() {
@@ -208,14 +269,10 @@ public final class ReadProxy implements AutoCloseable {
   private void send(
       Exchange exchange, Supplier<Target> form, boolean namesItsSnapshot, ReadOrder order) {
 
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder()
-            .header("Tessera-Cluster", Long.toString(service.clusterId()))
-            .timeout(ANSWER_TIMEOUT);
+    HttpRequest.Builder request = newRequest().timeout(ANSWER_TIMEOUT);
     if (exchange.key() != null) {
       request.header("Authorization", "Bearer " + exchange.key().secret());
     }
-    String scheme = tls.isPresent() ? "https://" : "http://";
     var read =
         new PassedRead(
             order,
@@ -226,7 +283,7 @@ public final class ReadProxy implements AutoCloseable {
               Target target = form.get();
               return request
                   .method(target.method, target.body)
-                  .uri(URI.create(scheme + node + target.pathAndQuery))
+                  .uri(uriOf(node, target.pathAndQuery))
                   .build();
             });
     if (!openReads.tryAcquire()) {

@@ -229,7 +229,8 @@ class WaitingClientTest {
   void aRequestWhoseHandshakeStraddlesAPauseIsRefused() throws Exception {
     listener.close();
     var own = Certificates.issue(Certificates.newAuthority(), List.of("127.0.0.1"));
-    listen(new Https(SslContextBuilder.forServer(own.key(), own.certificate()).build()));
+    var shown = SslContextBuilder.forServer(own.key(), own.certificate()).build();
+    listen(new Https(shown, shown));
     var trusting =
         (JdkSslContext)
             SslContextBuilder.forClient()

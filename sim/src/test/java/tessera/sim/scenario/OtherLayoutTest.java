@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
 import tessera.index.listing.Partitioner;
 import tessera.sim.cluster.Cluster;
@@ -69,6 +71,25 @@ class OtherLayoutTest extends FollowerScenario {
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(this::promote)
         .withMessageContaining("make a new follower");
+  }
+
+  @Test
+  void aSnapshotThatIsInUseOutlastsTheMove() {
+    start(Layout.of(2).withPartitions(partitions));
+    startFollower(cluster.layout().withPartitions(followers));
+    Token used = churn(ofSeconds(1));
+    Machine reader = s1;
+    try (Snapshot _ =
+        cluster.read(
+            reader,
+            new ReadConsistency(List.of(used), OptionalLong.of(used.seq()), false, ofSeconds(1)))) {
+      churn(ofSeconds(1));
+      promote();
+      cluster.await("the old cluster hears no vouch", () -> !reader.isServing());
+
+      assertThat(refusalOf(reader, at(used))).as("a read of the old snapshot").isEmpty();
+      assertThat(refusalOf(reader, after(used))).contains(Refusal.Code.LAGGING);
+    }
   }
 
   @Test
