@@ -13,3 +13,14 @@
 | Fail at a stale record after a gap | A late version that lies between the stored one and the removed one is not stale. |
 
 The manual says to set `min.compaction.lag.ms` if versions can fall. Without it Kafka itself loses the newest state, for any consumer.
+
+## The silence, where the lag is set
+
+A model that weighed the stated limits saw that an operator who did as the manual said still got no failure. The sink heeded `min.compaction.lag.ms` only for patches, so one that was away for longer went on with wrong listings.
+It now heeds it under `version.field` too, whenever it is above 0. The objection about transactions has lapsed, since the sink reads the log's own batches to tell a marker from a removed record.
+
+**Test.** `KafkaVersionsIT.aVersionThatIsCompactedUnreadPastTheTopicsLagStopsTheTask`.
+
+**Cost.** A topic whose versions only rise, and that has a short lag for some other reason, now fails a sink that was away for longer. `accept.gaps.until` lets it go on.
+
+**What remains** is the lag of 0, which the known issue's script has. The first argument above holds for it.

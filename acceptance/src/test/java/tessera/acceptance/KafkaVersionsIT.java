@@ -154,6 +154,46 @@ class KafkaVersionsIT {
   }
 
   @Test
+  void aPatchThatDoesNotFitItsListingGetsADeadLetter() throws Exception {
+    startStopped(1, Map.of("operation", "patch"));
+    try (Tessera client = sink.connect()) {
+      client.put(Map.of("id", "misfit", "specs", "steel"));
+      client.put(Map.of("id", "a"));
+    }
+    Release.THIS.run("schema", "add", "specs", "--type", "attributes", "--to", bed.addresses()[0]);
+    String attribute = "{\"specs.colour\":\"red\",\"rev\":1}";
+    sink.send(List.of(new ProducerRecord<>(TOPIC, "misfit", attribute), record("a", 1, "next")));
+    sink.ask("PUT", "resume", "");
+
+    Sink.await(() -> assertThat(sink.indexedTitles()).containsEntry("a", "next"));
+    Sink.await(
+        () -> assertThat(sink.read(DEAD_LETTERS)).map(ConsumerRecord::key).containsOnly("misfit"));
+  }
+
+  @Test
+  void aVersionThatIsCompactedUnreadPastTheTopicsLagStopsTheTask() throws Exception {
+    startStopped(1, Map.of());
+    sink.ask("PUT", "resume", "");
+    sink.send(List.of(record("a", 1, "first")));
+    sink.titles.put("a", "first");
+    sink.awaitRightIndex();
+
+    sink.stop();
+    sink.setForTopic(TOPIC, "cleanup.policy", "compact");
+    sink.setForTopic(TOPIC, "min.compaction.lag.ms", "1000");
+    sink.setForTopic(TOPIC, "segment.ms", "100");
+    sink.setForTopic(TOPIC, "min.cleanable.dirty.ratio", "0");
+    sink.send(List.of(record("a", 5, "highest")));
+    Sink.await(
+        () -> {
+          sink.send(List.of(record("a", 3, "late")));
+          assertThat(sink.read(Sink.FIRST_PARTITION)).noneMatch(it -> it.value().contains("high"));
+        });
+    sink.ask("PUT", "resume", "");
+    sink.awaitFailure("min.compaction.lag.ms");
+  }
+
+  @Test
   void recordsBelowTheFloorAreCommittedAsTheyAreWorkedOff() throws Exception {
     int count = 300_000;
     startStopped(

@@ -19,7 +19,7 @@ interface Brokers {
 
   Producer<String, String> newProducer();
 
-  /** It gets one partition, and as many replicas as the other topic. */
+  /** It gets one partition, and as many replicas as the other topic, or three if there is room. */
   void createUnlessPresent(String topic, String like, Map<String, String> config);
 
   /** Passes on the records from one offset up to another, as they are in Kafka. */

@@ -58,6 +58,9 @@ import tessera.kafka.Checkpoint.Layout;
 
 /** Kafka itself. It uses the settings of the task's consumer, and needs none of its own. */
 final class ConnectedBrokers implements Brokers, AutoCloseable {
+  /** With fewer, one lost broker could hold up partitions that it has no part of. */
+  private static final int USUAL_REPLICAS = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(ConnectedBrokers.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
@@ -119,7 +122,9 @@ final class ConnectedBrokers implements Brokers, AutoCloseable {
               .mapToInt(it -> it.replicas().size())
               .min()
               .orElseThrow();
-      var wanted = new NewTopic(topic, 1, (short) replicas).configs(config);
+      int brokers = await(admin.describeCluster().nodes()).size();
+      int safe = Math.max(replicas, Math.min(USUAL_REPLICAS, brokers));
+      var wanted = new NewTopic(topic, 1, (short) safe).configs(config);
       await(admin.createTopics(List.of(wanted)).all());
     }
   }

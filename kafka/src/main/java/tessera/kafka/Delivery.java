@@ -29,6 +29,9 @@ final class Delivery {
       Pattern.compile(
           "(line \\d+: )?(unknown member \"origin\"|an origin needs every node|\"origin\" cannot have)");
 
+  /** A value that is wrong only for the listing that it meets refuses its whole batch. */
+  private static final Pattern OF_A_FIELD = Pattern.compile("line \\d+: (listing .*: )?field \"");
+
   private static final String OTHER_KIND = "has a higher version of another kind";
   private static final String LOG_WENT_BACK = "its log has gone back";
   private static final Pattern LATER_RECORD =
@@ -113,8 +116,7 @@ final class Delivery {
             refusal);
       }
       boolean seemsReused = refusal.detail().endsWith(LOG_WENT_BACK);
-      // Any other is no record's fault, and would send the whole topic to the dead letters.
-      if (!seemsReused && !refusal.code().equals("too_large") && !refusal.isBelowVersionFloor()) {
+      if (!seemsReused && !isARecordsFault(refusal)) {
         throw refusal;
       }
       if (batch.size() > 1) {
@@ -137,6 +139,14 @@ final class Delivery {
     }
     bad.addAll(unreadable);
     return taken;
+  }
+
+  /** To take any other for one would send the whole topic to the dead letters. */
+  private static boolean isARecordsFault(RefusedException refusal) {
+    return refusal.code().equals("too_large")
+        || refusal.isBelowVersionFloor()
+        || (refusal.code().equals("invalid_request")
+            && OF_A_FIELD.matcher(refusal.detail()).lookingAt());
   }
 
   /**

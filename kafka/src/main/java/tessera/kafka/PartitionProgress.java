@@ -370,9 +370,8 @@ final class PartitionProgress {
     if (offset < brokers.startOffset(partition)) {
       throw gap(offset, EXPIRED);
     }
-    // A later patch does not make up for an earlier one, as a later put does.
     List<String> settings =
-        config.patches()
+        needsSupersededRecords()
             ? List.of(DELETE_RETENTION_MS_CONFIG, MIN_COMPACTION_LAG_MS_CONFIG)
             : List.of(DELETE_RETENTION_MS_CONFIG);
     OptionalLong keptMillis = brokers.leastIfCompacted(partition.topic(), settings);
@@ -392,6 +391,19 @@ final class PartitionProgress {
           "compaction may have removed records older than the topic's "
               + String.join(" or ", settings));
     }
+  }
+
+  /**
+   * A later patch does not make up for an earlier one, nor does a put of a lower version. No log
+   * shows whether versions can fall, so a topic says it by its lag of compaction.
+   */
+  private boolean needsSupersededRecords() {
+    return config.patches()
+        || (config.versionField() != null
+            && brokers
+                    .leastIfCompacted(partition.topic(), List.of(MIN_COMPACTION_LAG_MS_CONFIG))
+                    .orElse(0)
+                > 0);
   }
 
   /** What Kafka still has was read, and was of a transaction, or was filtered out or reported. */
