@@ -29,7 +29,7 @@ final class FixedSearches implements AutoCloseable {
   private static final int LISTINGS = 2000;
   private static final int MARKET_SEARCHES = 60;
 
-  /** The releases match or order these differently. Each is in several partitions. */
+  /** Releases have matched or ordered these differently. Each is in several partitions. */
   private static final List<String> TITLES =
       List.of(
           "Stone bird bath",
@@ -55,6 +55,10 @@ final class FixedSearches implements AutoCloseable {
   private static final JsonNode SOLD_OUT =
       Json.parse("[{\"filter\": {\"stock\": 0}, \"points\": -80}]");
 
+  /** 0.6.0 lists no value for it, and so it tells the releases apart. */
+  private static final String IN_A_FACET =
+      "{\"q\": \"stone\", \"facets\": [{\"field\": \"brand\", \"q\": \"longhi\"}]}";
+
   private record Seen(String node, int search, JsonNode page, boolean mustBeOld) {}
 
   private final MixedCluster cluster;
@@ -71,13 +75,17 @@ final class FixedSearches implements AutoCloseable {
     for (int n = 0; n < LISTINGS; n++) {
       ObjectNode listing = Json.parse(market.listing(n)).asObject();
       if (n < 6 * TITLES.size()) {
-        listing.put("title", TITLES.get(n % TITLES.size())).put("stock", n % 2);
+        listing
+            .put("title", TITLES.get(n % TITLES.size()))
+            .put("stock", n % 2)
+            .put("brand", "De'Longhi");
       }
       lines.add("{\"put\":" + listing.put("id", "fixed-" + n).put("colour", "fixed") + "}");
     }
     shop.write("fixed", lines);
     requests =
-        Stream.concat(
+        Stream.of(
+                Stream.of(Json.parse(IN_A_FACET).asObject()),
                 QUERIES.stream()
                     .map(
                         q ->
@@ -91,6 +99,7 @@ final class FixedSearches implements AutoCloseable {
                     .mapToObj(n -> Json.parse(market.search(n).body()).asObject())
                     .filter(search -> search.has("q"))
                     .limit(MARKET_SEARCHES))
+            .flatMap(each -> each)
             .map(
                 search ->
                     search

@@ -61,7 +61,9 @@ final class CheckpointCopies implements AutoCloseable {
     return partition.topic().endsWith(SUFFIX);
   }
 
-  /** The first call makes the topic, with at least as many replicas as this one that the sink reads. */
+  /**
+   * The first call makes the topic, with at least as many replicas as this one that the sink reads.
+   */
   Map<TopicPartition, Checkpoint> load(String source) {
     Map<TopicPartition, String> lasts = new HashMap<>();
     try {
