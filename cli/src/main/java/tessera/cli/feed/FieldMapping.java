@@ -1,7 +1,7 @@
 package tessera.cli.feed;
 
+import com.ibm.icu.text.Normalizer2;
 import java.io.IOException;
-import java.text.Normalizer;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -30,6 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Which field a column or a member is for, and what the options say of that field. */
 final class FieldMapping {
+  private static final Normalizer2 CASE_FOLDING = Normalizer2.getNFKCCasefoldInstance();
+
   static final String ID = "id";
 
   /** The field of a column that is not imported. */
@@ -396,7 +398,8 @@ final class FieldMapping {
 
   /** A name without what does not count in it. */
   static String loose(String name) {
-    String plain = Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    // Turkish has its own pairs, I and ı, İ and i.
+    String plain = CASE_FOLDING.normalize(name).replace("i\u0307", "i").replace('ı', 'i');
     var kept = new StringBuilder(plain.length());
     for (int i = 0; i < plain.length(); i++) {
       char next = plain.charAt(i);

@@ -54,6 +54,15 @@ class ErasuresTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"größe,GRÖSSE", "μέγεθος,ΜΈΓΕΘΟΣ", "ağırlık,AĞIRLIK", "rengi,RENGİ"})
+  void aColumnFindsItsAttributeUnderFullCaseFolding(String stored, String column)
+      throws IOException {
+    run.existing.put("b", json("{'id':'b','specs':{'%s':'M'}}".formatted(stored)));
+    run.of("a.csv", "id,specs.%s\nb,XL\n".formatted(column), "--patch");
+    assertThat(run.operations.toString()).contains(json("'specs':{'%s':'XL'}".formatted(stored)));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"specs.SIZE\nb,S", "specs.Colour,specs.COLOUR\nb,x,y"})
   void aColumnThatMayMeanAnotherAttributeIsRejected(String table) throws IOException {
     run.existing.put("b", json("{'id':'b','specs':{'size':'L','Size':'9','colour':'red'}}"));
