@@ -36,6 +36,9 @@ class LargeRecordTest {
               .mapToObj("{\"patch\":{\"id\":\"h%d\",\"title\":\"new\"}}\n"::formatted)
               .collect(Collectors.joining());
 
+      assertThat(((WriteOutcome.Refused) primary.dryRun(patches)).detail())
+          .contains("a log record holds 255 MiB");
+
       // The first is flushed at once, and the other two share the next flush.
       List<CompletableFuture<WriteOutcome>> outcomes =
           List.of(

@@ -21,6 +21,9 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
 import tessera.index.listing.Listing;
+import tessera.index.listing.WriteMode;
+import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapPool;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.store.checkpoint.Image;
@@ -188,6 +191,15 @@ final class Rig implements AutoCloseable {
     CompletableFuture<WriteOutcome> outcome = submit(ndjson, key);
     loop.pass(SMALL.flushInterval());
     return outcome.getNow(null);
+  }
+
+  WriteOutcome dryRun(String ndjson) {
+    CompletableFuture<WriteOutcome> outcome = new CompletableFuture<>();
+    HeapPool.Account heap = new HeapPool(HeapBudget.OF_THIS_JVM).open();
+    byte[] bytes = ndjson.getBytes(UTF_8);
+    writer.submit(Batch.parse(bytes, null, WriteMode.DRY_RUN, schema, 1, heap), outcome::complete);
+    loop.pass(SMALL.flushInterval());
+    return outcome.resultNow();
   }
 
   Token save(String ndjson) {

@@ -24,6 +24,7 @@ import tessera.store.config.Tuning;
 import tessera.store.keys.KeyRunWriter;
 import tessera.store.keys.Receipt;
 import tessera.store.log.Edit;
+import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.Manifest;
 import tessera.store.part.Part;
 import tessera.store.part.PartId;
@@ -178,6 +179,8 @@ public final class BulkFlush {
       payload.add(KeyRunWriter.build(new TreeMap<>(Map.of(batch.key, receipt)), servedMillis));
       keys = Optional.of(Part.inline(keysId, payload.getLast()));
     }
+    // A dry run logs nothing, and so would not meet that limit otherwise.
+    RecordTooLargeException.check(payload.stream().mapToLong(part -> part.length).sum());
     long seq = receipt.seq();
     return new Result(
         new Edit.Commit(seq, seq, servedMillis, segments, keys, removals, patchings),

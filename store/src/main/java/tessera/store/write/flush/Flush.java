@@ -268,7 +268,7 @@ public final class Flush {
   }
 
   /** So many even shares, unless that is too many. */
-  private static <T> List<List<T>> shares(List<T> all, int wanted) {
+  static <T> List<List<T>> shares(List<T> all, int wanted) {
     int count = Math.min(wanted, Math.min(MAX_JOBS, all.size()));
     return IntStream.range(0, count)
         .mapToObj(i -> all.subList(all.size() * i / count, all.size() * (i + 1) / count))
@@ -299,6 +299,8 @@ public final class Flush {
       }
       if (applies) {
         draft.changes.accept();
+      } else {
+        draft.changes.requireAcceptable();
       }
     } catch (Refusal refusal) {
       return refuse(

@@ -35,6 +35,9 @@ final class FlushMemory {
     this.heap = heap;
   }
 
+  /** What indexing one batch takes, and what the flush has left unseen with it. */
+  record Weight(long buildBytes, long unseenBytes) {}
+
   /** What one look-up works out ahead. It is optional, and stops when there is no room. */
   final class Ahead {
     private long spareBytes = STEP_BYTES;
@@ -59,10 +62,10 @@ final class FlushMemory {
   }
 
   /**
-   * Counts one batch's pending changes, analysing those that it must, or throws {@code too_large}
+   * Weighs one batch's pending changes, analysing those that it must, or throws {@code too_large}
    * or {@code overloaded}. With a {@code next} schema each is indexed twice.
    */
-  void take(List<ListingSlot> changes, Schema schema, @Nullable Schema next, WorkLimit work) {
+  Weight weigh(List<ListingSlot> changes, Schema schema, @Nullable Schema next, WorkLimit work) {
     long buildBytes = 0;
     long unseen = unseenBytes;
     for (ListingSlot slot : changes) {
@@ -91,8 +94,13 @@ final class FlushMemory {
       long ownBytes = buildBytes + WORST_GROWTH * unseen;
       heap.cover(takenBytes + Math.min(ownBytes, HeapBudget.OF_THIS_JVM.batchBytes()));
     }
-    takenBytes += buildBytes;
-    unseenBytes = unseen;
+    return new Weight(buildBytes, unseen);
+  }
+
+  /** Keeps the room for the batch that was weighed last. */
+  void take(Weight weight) {
+    takenBytes += weight.buildBytes;
+    unseenBytes = weight.unseenBytes;
   }
 
   private boolean mayStayUnseen(long unseen, long buildBytes) {

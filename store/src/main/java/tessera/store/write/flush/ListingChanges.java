@@ -19,7 +19,9 @@ import tessera.index.updates.PatchSet;
 import tessera.index.write.Document;
 import tessera.index.write.SegmentBuilder;
 import tessera.store.changes.IdRunWriter;
+import tessera.store.config.SizeLimits;
 import tessera.store.log.Edit;
+import tessera.store.log.RecordTooLargeException;
 import tessera.store.manifest.Manifest;
 import tessera.store.segment.SchemaEditions;
 import tessera.store.segment.StoredSegment;
@@ -220,9 +222,30 @@ public final class ListingChanges {
       return ownBytes;
     }
 
+    /**
+     * Throws the refusal that accepting and logging them would meet. A record is smaller than the
+     * heap that building it takes, so only the largest are built to be measured.
+     */
+    void requireAcceptable() {
+      FlushMemory.Weight weight = memory.weigh(own, base.schema(), base.nextSchema(), work);
+      if (weight.buildBytes() > SizeLimits.RECORD_BYTES) {
+        List<ListingChange> live =
+            own.stream().map(slot -> slot.pending).filter(it -> it.listing() != null).toList();
+        long bytes = 0;
+        try {
+          for (List<ListingChange> share : Flush.shares(live, Flush.MAX_JOBS)) {
+            bytes += build(share).length;
+          }
+          RecordTooLargeException.check(bytes);
+        } catch (IOException | RecordTooLargeException failure) {
+          throw FlushRun.refusalFor(failure);
+        }
+      }
+    }
+
     /** Throws {@code too_large}, and accepts nothing, if indexing them would not fit the heap. */
     void accept() {
-      memory.take(own, base.schema(), base.nextSchema(), work);
+      memory.take(memory.weigh(own, base.schema(), base.nextSchema(), work));
       for (ListingSlot slot : own) {
         slot.accepted = slot.pending;
         if (!slot.changed) {
