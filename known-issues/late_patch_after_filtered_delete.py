@@ -1,4 +1,4 @@
-"""A patch that is older than a delete_where does not always save its listing, since no history is kept.
+"""A patch that is older than a delete_where saves its listing, unless that delete has found and freed it.
 
 The argument names the order of arrival. The control sends the same lines in the order of their versions."""
 from rig import ARGUMENTS, CONTROL, main

@@ -206,6 +206,20 @@ class AttributeWritesTest {
   }
 
   @Test
+  void aPatchThatWaitsNeverGetsItsPutRefused() {
+    String values = IntStream.range(0, 600).mapToObj("\"v%d\""::formatted).toList().toString();
+    String patch = "{\"patch\":{\"id\":\"w\",\"specs.%s\":" + values + "},\"version\":5}";
+    rig.save(patch.formatted("fits"));
+
+    assertThat(((Refused) rig.write(patch.formatted("replaces"), null)).detail())
+        .contains("the patches that wait");
+    rig.save("{\"patch\":{\"id\":\"w\",\"stock\":4},\"version\":6}");
+    rig.save("{\"put\":{\"id\":\"w\",\"specs\":{\"own\":" + values + "}},\"version\":1}");
+
+    assertThat(rig.stock().get("w")).hasToString("4");
+  }
+
+  @Test
   void anAttributeGetsNoVersionWhileThePreviousReleaseMayLead() {
     try (Rig mixed = new Rig(directory.resolve("mixed"))) {
       mixed.schema = SCHEMA;

@@ -135,6 +135,27 @@ class BulkDraftTest {
             .collect(Collectors.joining("\n", scans, "")));
   }
 
+  @Test
+  void aFilterThatComesWhileALatePatchIsDraftedDeletesWhatThatMovesIntoIt() {
+    try (Rig rig = new Rig(home)) {
+      rig.lead().loop.holdUp(Lane.DRAFT);
+      rig.save(puts(0, 1000, 0).replace("}}", "},\"version\":1}"));
+      var outcome =
+          rig.submit(json("{'patch_where':" + MOST + ",'set':{'stock':9},'version':5}"), null);
+      rig.loop.settle();
+      assertThat(outcome).isNotDone();
+
+      rig.save(json("{'delete_where':{'stock':9},'version':7}"));
+      for (int steps = 0; steps < 20 && !outcome.isDone(); steps++) {
+        rig.loop.runHeld(Lane.DRAFT);
+        rig.loop.settle();
+      }
+
+      assertThat(outcome.resultNow()).isInstanceOf(Saved.class);
+      assertThat(rig.stock()).isEmpty();
+    }
+  }
+
   private void assertIsDraftedOnce(String batch) {
     try (Rig rig = new Rig(home)) {
       rig.lead().loop.holdUp(Lane.DRAFT);

@@ -3,6 +3,8 @@ package tessera.store;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +24,7 @@ import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
+import tessera.store.id.Epoch;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
@@ -39,6 +42,7 @@ class DeletedFiltersTest {
               """);
 
   @TempDir Path directory;
+  private final Random ids = new Random(1);
   private Rig rig;
 
   @BeforeEach
@@ -140,9 +144,8 @@ class DeletedFiltersTest {
     assertThat(ids()).containsExactly("x");
   }
 
-  /** The third stays, since its patch may have replaced one of version 2, as in the first. */
   @ParameterizedTest
-  @CsvSource({"p,q,2,true", "q,p,2,false", "p,q,4,true", "p,p,4,false", "q,p,4,true"})
+  @CsvSource({"p,q,2,true", "q,p,2,false", "p,q,4,false", "p,p,4,false", "q,p,4,true"})
   void whatCountsIsTheProductAtTheVersionOfTheDelete(
       String ofPut, String ofPatch, long patchVersion, boolean exists) {
     save(message("p", 3));
@@ -175,7 +178,7 @@ class DeletedFiltersTest {
 
     rig.raiseFloor(6);
     rig.rest();
-    assertThat(rowCount()).isZero();
+    assertThat(rowCount()).as("the root, which tells that filters were forgotten").isOne();
   }
 
   @Test
@@ -231,8 +234,8 @@ class DeletedFiltersTest {
           {'restore_filter':{'product':'p'}}                              | "version"
           {'restore_filter':{'product':'p'},'version':1,'if':{}}          | "version"
           {'restore_filter':{'product':['p','q']},'version':1}            | one value
-          {'restore_filter':{'title':'p'},'version':1}                    | one value
-          {'restore_filter':{'product':5},'version':1}                    | one value
+          {'restore_filter':{'other':'p'},'version':1}                    | one value
+          {'restore_filter':{'product':5.5},'version':1}                  | one value
           {'restore_filter':{},'version':1}                               | one value
           """)
   void aRestoredFilterIsChecked(String line, String detail) {
@@ -309,14 +312,15 @@ class DeletedFiltersTest {
   }
 
   @Test
-  void noneIsStoredWhileThePreviousReleaseMayReadIt() {
+  void aFilterThatCannotBeRememberedYetIsRefusedAsRetryable() {
     rig.close();
     rig = new Rig(directory.resolve("mixed"));
     rig.schema = SCHEMA;
     rig.formats = Formats.OF_FIFTH_RELEASE;
     rig.lead();
 
-    save(message("p", 3));
+    assertThat(((Refused) write(message("p", 3))).code().retryable()).isTrue();
+    save("{'delete_where':{'product':'p'}}\n{'delete_where':{'stock':{'lt':0}},'version':3}");
 
     assertThat(rowCount()).isZero();
     assertThat(((Refused) write("{'restore_filter':{'product':'p'},'version':3}")).detail())
@@ -342,6 +346,87 @@ class DeletedFiltersTest {
             """);
 
     assertThat(late.stale()).containsExactly("same");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          stock   | 11   | {"type":"decimal","places":2} | 11.0
+          stock   | 11   | {"type":"keyword"}            | '11'
+          product | '11' | {"type":"integer"}            | 11
+          product | 'p7' | {"type":"text"}               | 'p7'
+          gift    | true | {"type":"keyword"}            | 'true'
+          """)
+  void aFilterOfAnEarlierTypeCanBeRestored(String field, String was, String type, String is) {
+    var change = new ConfigChange.Reindex("{\"fields\":{\"%s\":%s}}".formatted(field, type));
+    rig.writer.reconfigure(change, _ -> {});
+    rig.rest();
+
+    save("{'restore_filter':{'%s':%s},'version':2}".formatted(field, was));
+
+    assertThat(save("{'put':{'id':'a','%s':%s},'version':1}".formatted(field, is)).stale())
+        .containsExactly("a");
+  }
+
+  @Test
+  void aPutBelowTheFloorIsRefusedIfANewerFilterMayBeForgotten() {
+    save("{'put':{'id':'a','product':'q'},'version':1}\n{'put':{'id':'b'},'version':6}");
+    save("{'delete_where':{'product':'p'},'version':5}");
+    rig.raiseFloor(10);
+    rig.rest();
+
+    assertThat(((Refused) write("{'put':{'id':'a','product':'p'},'version':2}")).code())
+        .isEqualTo(Refusal.Code.PRECONDITION_FAILED);
+    assertThat(
+            save("""
+                {'put':{'id':'a','product':'q','stock':1},'version':1,'or_equal':true}
+                {'put':{'id':'b','product':'p'},'version':7}
+                """)
+                .stale())
+        .isEmpty();
+  }
+
+  @Test
+  void givingUpOneFileOfVersionsLeavesTheFiltersOfTheOthers() throws IOException {
+    fillAFileWith("{'delete_where':{'product':'p7','seller':'s'},'version':9}\n");
+    String lost = fillAFileWith("{'delete_where':{'product':'p7','stock':0},'version':10}\n");
+    rig.store.close();
+    Files.delete(rig.path.resolve(lost));
+    rig.open();
+    rig.store.identity().promise(new Epoch(10_000));
+    assertThat(rig.store.recovery().salvage(Set.of(lost), /* isNewCluster= */ false)).isTrue();
+    rig.store.recovery().dropFallback();
+    rig.restart();
+    rig.lead();
+
+    Saved late =
+        save(
+            """
+            {'put':{'id':'of-sound','product':'p7','seller':'s'},'version':6}
+            {'put':{'id':'of-lost','product':'p7','stock':0},'version':6}
+            """);
+
+    assertThat(late.stale()).containsExactly("of-sound");
+  }
+
+  /** Writes the line, and tombstones until a further file has the rows. Gives its name. */
+  private String fillAFileWith(String line) {
+    List<String> before = rig.files("versions-");
+    save(line);
+    while (before.containsAll(rig.files("versions-"))) {
+      save(
+          Stream.generate(() -> "{'delete':{'id':'%x'},'version':1}\n".formatted(ids.nextLong()))
+              .limit(500)
+              .collect(joining()));
+    }
+    rig.rest();
+    return rig.files("versions-").stream()
+        .filter(it -> !before.contains(it))
+        .findAny()
+        .orElseThrow();
   }
 
   private static String message(String product, long version, String... sizes) {

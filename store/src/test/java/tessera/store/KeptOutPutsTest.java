@@ -68,7 +68,11 @@ class KeptOutPutsTest {
     "used@110 put new@95, true",
     "new@95 used@110 put, true",
     "used@110 new@95 put, true",
-    "put draft@110 draft@95, false"
+    "put draft@110 draft@95, false",
+    "new@95 draft@110 put, true",
+    "new@110 put, false",
+    "draft@95 new@110 put, false",
+    "put new@95 draft@97, false"
   })
   void afterTheDelete(String steps, boolean exists) {
     save(DELETE);
@@ -141,6 +145,41 @@ class KeptOutPutsTest {
     save(isPatchFirst ? RESTORE : patch);
 
     assertThat(ids()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"'id':'a'", "'stock':{'gte':7}"})
+  void aLatePatchByFilterBringsItBack(String filter) {
+    save(DELETE + PUT + PUT.replace("'a'", "'b'").replace("7", "6"));
+    rig.rest();
+
+    Saved saved = save("{'patch_where':{" + filter + "},'set':{'brand':'new'},'version':95}");
+
+    assertThat(saved.matched()).containsExactly(1);
+    assertThat(saved.missing()).isEmpty();
+    assertThat(rig.stock().toString()).isEqualTo("{a=7}");
+  }
+
+  @Test
+  void noPatchBringsItBackOnceOneOfItsFiltersIsForgotten() {
+    save(DELETE + "{'delete_where':{'stock':7},'version':120}\n" + PUT);
+    save("{'delete_where':{'stock':7},'forget':true}");
+
+    assertThat(save(patch("new", 95)).missing()).containsExactly("a");
+    assertThat(ids()).isEmpty();
+  }
+
+  @Test
+  void manyNewerPatchesDoNotHideWhatTheFilterWouldHaveMet() {
+    save(DELETE + patch("draft", 95));
+    for (int version = 101; version < 200; version++) {
+      save(patch("new" + version, version));
+    }
+
+    assertThat(save(PUT.replace("draft", "new")).stale()).containsExactly("a");
   }
 
   @Test

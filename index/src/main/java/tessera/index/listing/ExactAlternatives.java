@@ -47,15 +47,7 @@ public final class ExactAlternatives {
           "with a version or \"forget\", the combinations of its lists may have up to %d values, of %d characters in all; split a list"
               .formatted(MAX_VALUES, MAX_CHARS));
     }
-    return all.maker.get().stream().map(ExactAlternatives::filterOf).toList();
-  }
-
-  private static ExactFilter filterOf(List<ExactValue> values) {
-    ExactFilter filter = ExactFilter.ALL;
-    for (ExactValue value : values.stream().sorted().distinct().toList()) {
-      filter = filter.and(value);
-    }
-    return filter;
+    return all.maker.get().stream().map(ExactFilter::of).toList();
   }
 
   private static ExactAlternatives of(JsonNode filter, Schema schema) {

@@ -6,15 +6,19 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A filter that asks for each of some {@linkplain ExactValue values}, in their order. Those that
@@ -42,6 +46,26 @@ public final class ExactFilter {
   /** Whether an id among the rows of versions is a filter's, and so belongs to every partition. */
   public static boolean isKey(BytesRef id) {
     return id.length > 0 && id.bytes[id.offset] == KEY_MARK;
+  }
+
+  /** Reads what {@link #toString} gives. Empty for any other JSON. */
+  static Optional<ExactFilter> parse(JsonNode json) {
+    List<ExactValue> values = new ArrayList<>();
+    json.forEachEntry(
+        (name, wanted) ->
+            (wanted.isObject() ? wanted.path("all").valueStream() : Stream.of(wanted))
+                .flatMap(value -> ExactValue.asStored(name, value).stream())
+                .forEach(values::add));
+    return Optional.of(of(values)).filter(it -> Json.MAPPER.readTree(it.toString()).equals(json));
+  }
+
+  /** Takes them in any order. */
+  static ExactFilter of(List<ExactValue> values) {
+    ExactFilter filter = ALL;
+    for (ExactValue value : values.stream().sorted().distinct().toList()) {
+      filter = filter.and(value);
+    }
+    return filter;
   }
 
   /** Whether the value comes after all of its own. */

@@ -3,7 +3,9 @@ package tessera.index.listing;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tessera.index.Json;
 import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
@@ -17,6 +19,8 @@ import tools.jackson.databind.node.StringNode;
 public record ExactValue(String name, JsonNode json) implements Comparable<ExactValue> {
   private static final int GROUPS_OF_ATTRIBUTES = 64;
 
+  private static final Pattern OF_OTHER_TYPE = Pattern.compile("true|false|0|-?[1-9]\\d{0,18}");
+
   private static final Comparator<ExactValue> ORDER =
       Comparator.comparing(ExactValue::name).thenComparing(value -> value.json.asString());
 
@@ -28,6 +32,16 @@ public record ExactValue(String name, JsonNode json) implements Comparable<Exact
         .or(() -> Attributes.resolve(name, schema))
         .flatMap(field -> spelling(given, field))
         .map(json -> new ExactValue(name, json));
+  }
+
+  /** Empty unless a field of some type could have it. */
+  static Optional<ExactValue> asStored(String name, JsonNode json) {
+    if (json.isIntegralNumber() && json.canConvertToLong()) {
+      return Optional.of(new ExactValue(name, LongNode.valueOf(json.longValue())));
+    }
+    return json.isString() || json.isBoolean()
+        ? Optional.of(new ExactValue(name, json))
+        : Optional.empty();
   }
 
   private static Optional<JsonNode> spelling(JsonNode value, Field field) {
@@ -49,16 +63,35 @@ public record ExactValue(String name, JsonNode json) implements Comparable<Exact
     };
   }
 
-  /** Those that a listing has in a field of the schema, or in its attributes. */
+  /**
+   * Those that a listing has in a field of the schema, or in its attributes. The field may have had
+   * another type when a filter was remembered, so 11 is also "11".
+   */
   public static Stream<ExactValue> allOf(Listing listing, Field field) {
+    Stream<ExactValue> own = ownOf(listing, field);
+    return field.type() == FieldType.ID || field.type() == FieldType.ATTRIBUTES
+        ? own
+        : own.flatMap(value -> Stream.concat(Stream.of(value), value.ofOtherType().stream()));
+  }
+
+  private Optional<ExactValue> ofOtherType() {
+    String text = json.asString();
+    if (!json.isString()) {
+      return Optional.of(ofString(name, text));
+    }
+    return OF_OTHER_TYPE.matcher(text).matches()
+        ? asStored(name, Json.MAPPER.readTree(text))
+        : Optional.empty();
+  }
+
+  private static Stream<ExactValue> ownOf(Listing listing, Field field) {
     String name = field.name();
     return switch (field.type()) {
-      case ID, KEYWORD -> listing.strings(field).stream().map(it -> ofString(name, it));
+      case ID, KEYWORD, TEXT -> listing.strings(field).stream().map(it -> ofString(name, it));
       case ATTRIBUTES ->
           listing.keywords(field).stream()
               .flatMap(keyword -> Attributes.nameAndValueIn(keyword).stream())
               .map(it -> ofString(name + '.' + it.getKey(), it.getValue()));
-      // The field may have been an integer when a filter was remembered.
       case INTEGER, DECIMAL, NUMBER ->
           listing.number(field).stream()
               .flatMap(sortable -> field.wholeNumberOf(sortable).stream())
@@ -66,7 +99,7 @@ public record ExactValue(String name, JsonNode json) implements Comparable<Exact
       case BOOLEAN ->
           listing.number(field).stream()
               .mapToObj(it -> new ExactValue(name, BooleanNode.valueOf(it != 0)));
-      case TEXT, TIME, POINT, VECTOR -> Stream.empty();
+      case TIME, POINT, VECTOR -> Stream.empty();
     };
   }
 

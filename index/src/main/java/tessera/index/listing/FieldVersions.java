@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -440,16 +439,6 @@ public final class FieldVersions {
     return new FieldVersions(whole, next);
   }
 
-  /** The put, with the newer fields as they are {@linkplain #holding held} here. */
-  public Operation.Put amended(Operation.Put put, Schema schema) {
-    return new Operation.Put(
-        put.line(),
-        put.version(),
-        put.orEqual(),
-        put.origin(),
-        put.listing().patched(asPatch(put, schema)));
-  }
-
   /**
    * The patch that these versions are after, with the attributes that are newer than it as the
    * listing has them, if it sets their whole field.
@@ -473,17 +462,20 @@ public final class FieldVersions {
 
   /** A patch in an operation's place, which sets the newer fields as they are held here. */
   public Operation.Patch asPatch(Operation instead, Schema schema) {
-    List<StoredMember> changes = new ArrayList<>();
-    fieldsThatCount(schema)
-        .forEach((name, field) -> changes.add(member(name, field.value, schema)));
-    Collections.sort(changes);
-    return new Operation.Patch(
-        instead.line(),
-        instead.version(),
-        instead.orEqual(),
-        instead.origin(),
-        instead.id(),
-        StoredMember.encode(changes));
+    return HeldValues.patchOf(changesThatCount(schema), instead, schema);
+  }
+
+  /** The newer fields, as they are held here. */
+  Stream<FieldHistory.Change> changes() {
+    return newer.entrySet().stream()
+        .map(
+            it ->
+                new FieldHistory.Change(
+                    it.getValue().stamp.version(), it.getKey(), it.getValue().value));
+  }
+
+  Stream<FieldHistory.Change> changesThatCount(Schema schema) {
+    return new FieldVersions(whole, fieldsThatCount(schema)).changes();
   }
 
   /** As an export gives them. */
@@ -527,11 +519,15 @@ public final class FieldVersions {
 
   /** Reads what {@link #encode} gave, under the same schema or a later one. */
   public static FieldVersions decode(BytesRef bytes, Schema schema) {
-    var in = new ByteArrayDataInput(bytes.bytes, bytes.offset, bytes.length);
+    return decode(new ByteArrayDataInput(bytes.bytes, bytes.offset, bytes.length), bytes, schema);
+  }
+
+  /** The same, from an input over those bytes. It stops before a {@link FieldHistory}. */
+  public static FieldVersions decode(ByteArrayDataInput in, BytesRef bytes, Schema schema) {
     SortedMap<String, Newer> newer = new TreeMap<>();
     try {
       Stamp whole = new Stamp(in.readZLong(), decodeOrigin(in, bytes));
-      while (!in.eof()) {
+      while (!in.eof() && bytes.bytes[in.getPosition()] != (byte) FieldHistory.TAG) {
         int tag = Byte.toUnsignedInt(in.readByte());
         if (tag == KeptOutPut.TAG) {
           return new FieldVersions(whole, newer, KeptOutPut.decode(in));
@@ -566,7 +562,7 @@ public final class FieldVersions {
     return Origin.decode(in);
   }
 
-  private Stamp of(String name, Schema schema) {
+  Stamp of(String name, Schema schema) {
     Newer field = lastPatchOf(name, schema);
     return field == null ? whole : field.stamp;
   }
@@ -582,13 +578,5 @@ public final class FieldVersions {
     return AttributeMembers.attributeOf(name, schema)
         .map(attribute -> newer.get(schema.fields().get(attribute.ordinal()).name()))
         .orElse(null);
-  }
-
-  /** A held value may be older than its field, and so is fitted to the schema afresh. */
-  private static StoredMember member(String name, BytesRef value, Schema schema) {
-    Optional<Field> field = schema.field(name);
-    return field.isPresent() && value.length == 0
-        ? new StoredMember(field.get().ordinal(), StoredMember.NONE, value)
-        : new StoredMember(StoredMember.NAMED, new BytesRef(name), value).under(schema);
   }
 }

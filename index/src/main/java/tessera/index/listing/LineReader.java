@@ -18,6 +18,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
+import tessera.index.schema.Attributes;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
@@ -220,15 +221,20 @@ final class LineReader implements AutoCloseable {
       throw INVALID_REQUEST.because("\"restore_filter\" needs a \"version\", and nothing else");
     }
     JsonNode given = Json.read(Objects.requireNonNull(where));
-    List<ExactFilter> filters = ExactAlternatives.in(List.of(given), schema);
-    if (filters.size() != 1 || !Json.MAPPER.readTree(filters.getFirst().toString()).equals(given)) {
-      throw INVALID_REQUEST.because(
-          "restore_filter: must give one value for each of some ids, keywords, attributes, integers or booleans, as an export does");
-    }
-    ExactFilter filter = filters.getFirst();
-    byte[] row = FilterRows.after(FieldVersions.NONE, filter, version, true).encode(schema);
+    ExactFilter filter =
+        ExactFilter.parse(given)
+            .filter(_ -> given.propertyNames().stream().allMatch(this::isFieldOrAttribute))
+            .orElseThrow(
+                () ->
+                    INVALID_REQUEST.because(
+                        "restore_filter: must give one value for each of some ids, keywords, attributes, integers or booleans, as an export does"));
+    byte[] row = FilterRows.after(FieldVersions.NONE, filter, version, true, false).encode(schema);
     return new Operation.Dependent(
         plain("delete", line, filter.key()), null, null, null, row, false, null);
+  }
+
+  private boolean isFieldOrAttribute(String name) {
+    return schema.field(name).or(() -> Attributes.resolve(name, schema)).isPresent();
   }
 
   private Operation plain(String name, int line, byte[] key) {

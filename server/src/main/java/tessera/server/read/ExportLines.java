@@ -15,7 +15,6 @@ import tessera.index.listing.FieldVersions;
 import tessera.index.listing.FilterRows;
 import tessera.index.listing.MisfitFinder;
 import tessera.index.listing.Partitioner;
-import tessera.index.schema.Schema;
 import tessera.index.search.ExportScan;
 import tessera.index.search.request.ExportRequest;
 import tessera.index.search.request.SearchAfter;
@@ -213,7 +212,7 @@ final class ExportLines implements ExportText {
       return;
     }
     if (ExactFilter.isKey(next.id())) {
-      appendFilter(own, next, versions.schema());
+      appendFilter(own, next);
     } else if (own.isEarly()) {
       // It is no delete, so it rides on a cursor's line, where a reader that knows only listings
       // and deletes passes over it.
@@ -228,11 +227,11 @@ final class ExportLines implements ExportText {
   }
 
   /** It rides on a cursor's line too. Every partition has it, and one sends it. */
-  private void appendFilter(FieldVersions row, Tombstone place, Schema schema) {
+  private void appendFilter(FieldVersions row, Tombstone place) {
     if (asked != null && Partitioner.partitionOf(place.id(), asked.partitions) != asked.partition) {
       return;
     }
-    FilterRows.filterOf(row, schema)
+    FilterRows.filterOf(row)
         .ifPresent(
             filter -> {
               marks.openCursor(place.encode()).append(",\"deleted_filter\":");

@@ -39,6 +39,10 @@ public record IndexState(
     return withChanges(ChangeHistory.startingAt(seq));
   }
 
+  public IndexState withVersions(List<StoredSegment> other) {
+    return new IndexState(segments, other, deletesKeptFromMillis, changes, prepared);
+  }
+
   IndexState withChanges(ChangeHistory other) {
     return new IndexState(segments, versions, deletesKeptFromMillis, other, prepared);
   }

@@ -58,6 +58,11 @@ public record PartId(Kind kind, Epoch epoch, long number) {
     }
   }
 
+  /** For the one part that a salvage makes. The leader of its epoch never counts so far. */
+  public static PartId ofSalvage(Kind kind, Epoch epoch) {
+    return new PartId(kind, epoch, NUMBERS_PER_ORIGIN - 1);
+  }
+
   /** The part that a blob or file of this name holds, if it is such a name. */
   public static Optional<PartId> parse(String name) {
     Matcher match = NAME.matcher(name);

@@ -37,9 +37,12 @@ import tessera.store.manifest.Manifest;
 import tessera.store.manifest.ManifestLog;
 import tessera.store.part.Blob;
 import tessera.store.part.Part;
+import tessera.store.part.PartId;
 import tessera.store.part.RepairUnit;
 import tessera.store.part.StoredPart;
 import tessera.store.read.SnapshotRegistry;
+import tessera.store.segment.StoredSegment;
+import tessera.store.write.version.FilterRepair;
 
 /**
  * Builds a manifest log from the disk. Log files and checkpoints are named after a disk id, so
@@ -177,7 +180,7 @@ public final class StoreRecovery {
           new Salvage(log, this::recover, lostParts)
               .from(checkpoint, epoch, identity.groupId(), isNewCluster);
       if (left.isReadable()) {
-        switchTo(left);
+        switchTo(withFiltersInReach(left, epoch));
       } else {
         switchToEmpty();
       }
@@ -186,6 +189,22 @@ public final class StoreRecovery {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private Manifest withFiltersInReach(Manifest left, Epoch epoch) throws IOException {
+    FilterRepair repair = new FilterRepair(left);
+    if (!repair.hasFilters()) {
+      return left;
+    }
+    byte[] bytes = repair.build();
+    PartId id = PartId.ofSalvage(PartId.Kind.VERSIONS, epoch);
+    Part part = new Part(id, bytes.length, Part.inline(id, bytes).checksum(), /* inline= */ false);
+    DataFile file = context.directory().create(id.name());
+    file.write(0, bytes);
+    file.sync();
+    List<StoredSegment> versions = new ArrayList<>(repair.rest());
+    versions.add(StoredSegment.open(part, part.at(file, 0), null, left.schema()));
+    return new Manifest(left.log(), left.settings(), left.index().withVersions(versions));
   }
 
   /** The log of a new disk id holds no part, so each gets a file, as it does in a copy. */

@@ -91,6 +91,15 @@ public final class Batch {
       return rule == null ? null : rule.near();
     }
 
+    /** Whether it is a patch by filter that may bring back the puts that are kept out. */
+    public boolean selectsHeldPuts() {
+      return rule != null
+          && rule.where() != null
+          && !rule.readsListing()
+          && operation instanceof Operation.Patch
+          && operation.version() != Operation.UNVERSIONED;
+    }
+
     /** The versions that it restores, if it does. */
     public byte @Nullable [] restored() {
       return rule == null ? null : rule.restored();
@@ -113,6 +122,14 @@ public final class Batch {
     /** The same line for one of the listings that its filter selects. */
     public Line of(ListingId listing) {
       return new Line(listing, operation, document, overlay, rule);
+    }
+
+    /** Its operation. A patch by filter gets the id of the listing that the line is {@link #of}. */
+    public Operation operationWithId() {
+      return operation instanceof Operation.Patch it && where() != null
+          ? new Operation.Patch(
+              it.line(), it.version(), it.orEqual(), it.origin(), id.bytes(), it.changes())
+          : operation;
     }
 
     Line with(@Nullable Document otherDocument, @Nullable DependentOperation otherRule) {

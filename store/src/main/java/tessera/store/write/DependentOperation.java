@@ -107,7 +107,7 @@ public record DependentOperation(
     byte[] restored = operation.restored();
     if (restored != null && ExactFilter.isKey(new BytesRef(operation.id()))) {
       FieldVersions row = FieldVersions.decode(new BytesRef(restored), schema);
-      return List.of(FilterRows.filterOf(row, schema).orElseThrow());
+      return List.of(FilterRows.filterOf(row).orElseThrow());
     }
     byte[] where = operation.where();
     if (where == null

@@ -53,6 +53,7 @@ public final class Checker {
     if (history.earlierFormats().isPresent()) {
       long rise = seqOfRise(history.earlierFormats().get());
       configSeqs.add(rise);
+      oracle.keepNoPastBefore(rise);
       if (!history.earlierFormats().get().remembersFilters()) {
         oracle.rememberNoFiltersBefore(rise);
       }

@@ -58,6 +58,18 @@ record Filters(Schema schema, boolean isOfWrite, boolean isNegated) {
     };
   }
 
+  /** Whether it has a remembered filter's value, whose field may have had another type then. */
+  boolean hasExactly(String name, JsonNode value, Item item) {
+    FieldType type = fieldOf(name).type();
+    if (type == FieldType.TIME || type == FieldType.POINT || type == FieldType.VECTOR) {
+      return false;
+    } else if (type == FieldType.BOOLEAN || !type.isNumeric()) {
+      return values(item, name).stream().anyMatch(own -> own.asString().equals(value.asString()));
+    }
+    return value.asString().matches("0|-?[1-9]\\d{0,18}")
+        && entry(name, Json.parse(value.asString())).test(item);
+  }
+
   /** Whether a filter holds where there is no listing, and so no value in any field. */
   boolean holdsForNoListing(JsonNode filter) {
     return filter

@@ -17,10 +17,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.schema.Field;
+import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -90,7 +93,7 @@ public final class Oracle {
 
     /** A patch with an {@code if} is not held for an absent listing. */
     boolean mayBeHeld() {
-      return dependent == null;
+      return dependent == null || (dependent.where().isPresent() && !dependent.json().has("if"));
     }
   }
 
@@ -119,6 +122,7 @@ public final class Oracle {
   private final NavigableMap<Long, Long> floorsBySeq = new TreeMap<>(Map.of(0L, 0L));
   private RememberedFilters filters = new RememberedFilters();
   private long firstSeqThatRemembersFilters;
+  private long firstSeqThatKeepsPast;
   private boolean isFromFirstRelease;
   private long seq;
 
@@ -162,6 +166,13 @@ public final class Oracle {
   /** Before the formats rose past those of 0.5.0, a delete by filter left only tombstones. */
   public void rememberNoFiltersBefore(long rise) {
     firstSeqThatRemembersFilters = rise;
+  }
+
+  /**
+   * Before they rose past those of 0.6.0, a filter and a field each had only their last version.
+   */
+  public void keepNoPastBefore(long rise) {
+    firstSeqThatKeepsPast = rise;
   }
 
   /** Until a re-index, such a cluster counts the matches of {@code most} within the filters. */
@@ -303,7 +314,20 @@ public final class Oracle {
       this.batch = batch;
       this.beforeChanging = beforeChanging;
       filters.forgetBelow(floor);
+      batch.lines.forEach(this::noteFieldsOfFilter);
       batch.lines.forEach(this::run);
+    }
+
+    /** A whole batch knows which fields its filters name. */
+    private void noteFieldsOfFilter(Line line) {
+      DependentLine dependent = line.dependent;
+      if (keepsPast() && dependent != null && line.version.isPresent() && !line.isBelow(floor)) {
+        JsonNode restored = dependent.json().get("restore_filter");
+        if (restored != null || (dependent.where().isPresent() && line.verb.equals("delete"))) {
+          JsonNode filter = restored != null ? restored : dependent.whereAndIf();
+          filters.noteFieldsOf(filter, line.version.getAsLong(), schemaAt(seq));
+        }
+      }
     }
 
     Outcome outcome() {
@@ -326,24 +350,18 @@ public final class Oracle {
       if (dependent != null && dependent.json().has("restore_filter")) {
         if (!line.isBelow(floor)) {
           JsonNode filter = dependent.json().get("restore_filter");
-          filters.remember(filter, line.version().orElseThrow(), true, schemaAt(seq));
+          filters.remember(filter, line.version().orElseThrow(), true, keepsPast(), schemaAt(seq));
         }
         return;
       }
       if (dependent == null || dependent.where().isEmpty()) {
         isRefused |= !canBeJudged(line);
         noteIfMissing(line);
-        Stamps stamps = stampsById.get(id);
-        boolean isBackfill = stamps != null && stamps.tiesWith(line.version);
-        boolean isNewer = runPlain(dependent == null ? line : resolve(dependent, id));
-        if (stamps != null
-            && line.verb.equals("patch")
-            && line.mayBeHeld()
-            && stamps.precedesFilter(line.version.orElse(-1))
-            && bringBack(stamps, line)) {
-          missing.removeLast();
-        } else if (!isNewer || (!isBackfill && deleteIfFiltered(line, /* isRestore= */ false))) {
+        boolean existed = find(seq, id) != null;
+        if (!runAmongFilters(dependent == null ? line : resolve(dependent, id))) {
           stale.add(id);
+        } else if (line.verb.equals("patch") && !existed && find(seq, id) != null) {
+          missing.removeLast();
         }
         return;
       }
@@ -352,14 +370,18 @@ public final class Oracle {
       List<Match> selected =
           selection(new Snapshot(seq), seq, request, Filters.ofWrite(schemaAt(seq))).matches();
       spared.add(countNearMatches(request, selected));
-      selected.forEach(match -> runPlain(resolve(dependent, match.item().id())));
-      matched.add(selected.size());
-      isRefused |= selected.size() > dependent.json().path("at_most").asLong(Long.MAX_VALUE);
+      List<String> ids = new ArrayList<>(heldPutsSelectedBy(line, dependent));
+      selected.forEach(match -> ids.add(match.item().id()));
+      ids.forEach(each -> runAmongFilters(resolve(dependent, each)));
+      matched.add(ids.size());
+      isRefused |= ids.size() > dependent.json().path("at_most").asLong(Long.MAX_VALUE);
       if (line.forgets) {
         filters.forget(dependent.whereAndIf(), schemaAt(seq));
       } else if (line.verb.equals("delete") && seq >= firstSeqThatRemembersFilters) {
         line.version.ifPresent(
-            version -> filters.remember(dependent.whereAndIf(), version, false, schemaAt(seq)));
+            version ->
+                filters.remember(
+                    dependent.whereAndIf(), version, false, keepsPast(), schemaAt(seq)));
       }
     }
 
@@ -377,6 +399,200 @@ public final class Oracle {
       return ids.size();
     }
 
+    private List<String> heldPutsSelectedBy(Line line, DependentLine dependent) {
+      if (!keepsPast() || !line.verb.equals("patch") || !line.mayBeHeld()) {
+        return List.of();
+      }
+      var selects = Filters.ofWrite(schemaAt(seq)).of(dependent.where().orElseThrow());
+      return stampsById.entrySet().stream()
+          .filter(each -> each.getValue().keptOutBy >= floor)
+          .filter(each -> each.getValue().precedesFilter(line.version.orElse(-1)))
+          .filter(
+              each ->
+                  selects.test(under(schemaAt(seq), Objects.requireNonNull(each.getValue().held))))
+          .map(Map.Entry::getKey)
+          .sorted()
+          .toList();
+    }
+
+    /** Runs a line for one listing, and then the newer filters. Returns false if it is stale. */
+    private boolean runAmongFilters(Line line) {
+      String id = line.members.id();
+      beforeChanging.accept(id);
+      Item old = find(seq, id);
+      if (line.version.isEmpty()) {
+        return runPlain(line);
+      }
+      long version = line.version.getAsLong();
+      Stamps stamps = stampsById.computeIfAbsent(id, _ -> new Stamps());
+      Stamps before = stamps.copy();
+      boolean isPatch = line.verb.equals("patch");
+      boolean addsToPast = isPatch && keepsPast() && addToPast(line, stamps, old);
+      boolean isNewer = runPlain(line);
+      dropNeedlessPast(stamps);
+      if (line.verb.equals("put") && isNewer && keepsPast()) {
+        addPutToPast(line, stamps, old != null);
+      }
+      stamps.past.trim(stamps.ofEveryField(), filters::newestOn);
+      if (!isPatch) {
+        if (!isNewer || before.tiesWith(line.version)) {
+          return isNewer;
+        }
+        boolean stays = !deleteIfFiltered(line, /* isRestore= */ false);
+        isRefused |=
+            stays && line.verb.equals("put") && version < Math.min(floor, filters.newestEver);
+        return stays;
+      } else if (old == null) {
+        return (line.mayBeHeld()
+                && before.precedesFilter(version)
+                && mayComeBack(before, before.held)
+                && bringBack(stamps, line))
+            || isNewer;
+      } else if (!addsToPast) {
+        return isNewer;
+      }
+      Item listing = Objects.requireNonNull(find(seq, id));
+      List<Long> earlier = selecting(before, old, old);
+      if (selecting(stamps, listing, old).stream()
+          .anyMatch(filter -> filter > version && !earlier.contains(filter))) {
+        var _ = isKeptOut(listing, old);
+        apply("delete", List.of(), listing, listing);
+        return false;
+      }
+      return isNewer;
+    }
+
+    /** Call it before the patch is applied. */
+    private boolean addToPast(Line patch, Stamps stamps, @Nullable Item listing) {
+      if (listing == null && !patch.mayBeHeld()) {
+        return false;
+      }
+      long version = patch.version.orElseThrow();
+      List<String> won =
+          stamps.olderThan(version, patch.orEqual && listing != null, patch.names, attributes());
+      Past known = stamps.past.copy();
+      boolean adds = false;
+      for (String name : patch.names.stream().filter(this::canBeFiltered).toList()) {
+        String field = Past.fieldOf(name);
+        long own = stamps.of(name, attributes());
+        boolean wins = won.contains(name);
+        OptionalLong since = known.oldestOf(field);
+        boolean isKept;
+        if (since.isPresent()) {
+          isKept = wins || listing == null || version > since.getAsLong();
+        } else if (listing == null) {
+          isKept = stamps.keptOutBy >= 0 || !patchedIn(field, stamps).isEmpty();
+        } else {
+          isKept = wins && stamps.hasOneForEveryField() && filters.newestOn(field) > own;
+        }
+        if (isKept && (wins || (version > stamps.ofEveryField() && version != own))) {
+          if (stamps.past.oldestOf(field).isEmpty()) {
+            Item present = Objects.requireNonNull(listing != null ? listing : stamps.held);
+            addPatchesToPast(field, stamps, present);
+            if ((listing != null || stamps.keptOutBy >= 0)
+                && !patchedIn(field, stamps).contains(field)) {
+              stamps.past.add(new Past.Value(stamps.ofEveryField(), field, present), true);
+            }
+          }
+          Item alone =
+              attributes().patched(patch.members.only(List.of()), List.of(name), patch.members);
+          stamps.past.add(new Past.Value(version, name, alone), wins);
+          adds = true;
+        }
+      }
+      return adds;
+    }
+
+    /** Call it after the put is applied. */
+    private void addPutToPast(Line put, Stamps stamps, boolean existed) {
+      Item sent = attributes().gathered(put.members, put.names);
+      for (Field field : schemaAt(seq).fields()) {
+        boolean isKnown = stamps.past.oldestOf(field.name()).isPresent();
+        if (!patchedIn(field.name(), stamps).isEmpty() && (isKnown || !existed)) {
+          if (!isKnown) {
+            addPatchesToPast(field.name(), stamps, Objects.requireNonNull(find(seq, sent.id())));
+          }
+          stamps.past.add(
+              new Past.Value(stamps.ofEveryField(), field.name(), sent), put.orEqual && existed);
+        }
+      }
+    }
+
+    /** That of the row from before, and what each side has now. */
+    private Past pastAfterRestore(Line line, boolean isFirstNewer, Stamps before) {
+      Stamps both = before.copy();
+      List<String> fields =
+          schemaAt(seq).fields().stream().map(Field::name).filter(this::canBeFiltered).toList();
+      if (before.keptOutBy < 0 && fields.stream().allMatch(it -> patchedIn(it, before).isEmpty())) {
+        return new Past();
+      }
+      for (String field : fields) {
+        if (before.past.oldestOf(field).isEmpty() && before.held != null) {
+          addPatchesToPast(field, both, before.held);
+          if (before.keptOutBy >= 0 && !patchedIn(field, before).contains(field)) {
+            both.past.add(new Past.Value(before.ofEveryField(), field, before.held), false);
+          }
+        }
+      }
+      Line first = line.steps.getFirst();
+      long whole = first.verb.equals("patch") ? -1 : first.version.orElse(-1);
+      Set<String> ofPut = new HashSet<>(fields);
+      for (Line step : line.steps) {
+        if (step.verb.equals("patch") && step.version.orElseThrow() > whole) {
+          for (String name : step.names.stream().filter(this::canBeFiltered).toList()) {
+            Item alone =
+                attributes().patched(step.members.only(List.of()), List.of(name), step.members);
+            both.past.add(new Past.Value(step.version.orElseThrow(), name, alone), false);
+            ofPut.remove(name);
+          }
+        }
+      }
+      RestoreLine restore = Objects.requireNonNull(line.restore);
+      if (isFirstNewer && whole >= 0 && (first.verb.equals("put") || restore.keptOutBy() >= 0)) {
+        Item put =
+            first.verb.equals("put")
+                ? attributes().gathered(first.members, first.names)
+                : Item.of(restore.keptOut(), last, vocabulary);
+        ofPut.forEach(field -> both.past.add(new Past.Value(whole, field, put), false));
+      }
+      return both.past;
+    }
+
+    private void addPatchesToPast(String field, Stamps stamps, Item present) {
+      for (String name : patchedIn(field, stamps)) {
+        stamps.past.add(new Past.Value(stamps.of(name, attributes()), name, present), true);
+      }
+    }
+
+    private void dropNeedlessPast(Stamps stamps) {
+      stamps.past.dropIf(
+          value ->
+              value.version() < stamps.ofEveryField()
+                  || patchedIn(Past.fieldOf(value.name()), stamps).isEmpty());
+    }
+
+    /** The names in a field that are newer than the last put or delete, and can be filtered. */
+    private List<String> patchedIn(String field, Stamps stamps) {
+      return stamps.notOlderThan(stamps.ofEveryField()).stream()
+          .filter(name -> stamps.of(name, attributes()) > stamps.ofEveryField())
+          .filter(name -> Past.fieldOf(name).equals(field) && canBeFiltered(name))
+          .toList();
+    }
+
+    private boolean canBeFiltered(String name) {
+      return schemaAt(seq)
+          .field(attributes().parentOf(name).orElse(name))
+          .map(Field::type)
+          .filter(
+              List.of(FieldType.KEYWORD, FieldType.ATTRIBUTES, FieldType.INTEGER, FieldType.BOOLEAN)
+                  ::contains)
+          .isPresent();
+    }
+
+    private boolean keepsPast() {
+      return seq >= firstSeqThatKeepsPast;
+    }
+
     /** After a put that was newer, deletes its listing if a still newer filter selected it. */
     private boolean deleteIfFiltered(Line put, boolean isRestore) {
       if (!put.verb.equals("put") || put.version.isEmpty()) {
@@ -391,48 +607,59 @@ public final class Oracle {
       return isSelected;
     }
 
+    /** Not if a filter that kept its put out is no longer known. */
+    private boolean mayComeBack(Stamps stamps, @Nullable Item held) {
+      if (held == null || stamps.keptOutBy < floor) {
+        return false;
+      }
+      List<Long> selecting = selecting(stamps, held, held);
+      return !selecting.isEmpty() && selecting.containsAll(stamps.allKeptOutBy);
+    }
+
     /** After a patch from before the filter that kept a put out, judges that put again. */
     private boolean bringBack(Stamps stamps, @Nullable Line patch) {
       Item listing = Objects.requireNonNull(stamps.held);
       Item then =
           patch == null ? listing : attributes().patched(listing, patch.names, patch.members);
-      boolean comesBack = stamps.keptOutBy >= floor && !isKeptOut(listing, then);
+      boolean comesBack = !isKeptOut(listing, then);
       if (comesBack) {
         addVersion(listing, listing);
       }
       return comesBack;
     }
 
-    /**
-     * Notes the oldest filter that selects it. Of a field that has been patched since that filter,
-     * a value counts if it has it now and had it at some time before, as {@code earlier} tells.
-     */
+    /** Notes the filters that select it. */
     private boolean isKeptOut(Item listing, @Nullable Item earlier) {
-      Schema schema = schemaAt(seq);
       Stamps stamps = Objects.requireNonNull(stampsById.get(listing.id()));
-      OptionalLong oldest =
-          filters.oldestAbove(
-              stamps.ofEveryField(),
-              /* isRestore= */ earlier == null,
-              (wanted, version) -> {
-                var has = Filters.ofWrite(schema).entry(wanted.name(), wanted.value());
-                return has.test(under(schema, listing))
-                    && (stamps.of(wanted.name(), attributes()) < version
-                        || (earlier != null && has.test(under(schema, earlier))));
-              });
-      stamps.keptOutBy = oldest.orElse(-1);
-      return oldest.isPresent();
+      List<Long> selecting = selecting(stamps, listing, earlier);
+      stamps.keptOutBy = selecting.isEmpty() ? -1 : selecting.getFirst();
+      stamps.allKeptOutBy = keepsPast() ? selecting : List.of();
+      return !selecting.isEmpty();
     }
 
-    private boolean isSelected(Item listing, long version) {
+    /**
+     * The versions of the filters that select it. Of a field that has been patched since a filter,
+     * and whose past is not kept, a value counts if it has it now and had it in {@code earlier}.
+     */
+    private List<Long> selecting(Stamps stamps, Item listing, @Nullable Item earlier) {
       Schema schema = schemaAt(seq);
-      return filters
-          .oldestAbove(
-              version,
-              /* isRestore= */ false,
-              (it, _) ->
-                  Filters.ofWrite(schema).entry(it.name(), it.value()).test(under(schema, listing)))
-          .isPresent();
+      return filters.selectingAbove(
+          stamps.ofEveryField(),
+          /* isRestore= */ earlier == null,
+          (wanted, version) -> {
+            Predicate<Item> has =
+                item ->
+                    Filters.ofWrite(schema)
+                        .hasExactly(wanted.name(), wanted.value(), under(schema, item));
+            if (stamps.of(wanted.name(), attributes()) < version) {
+              return has.test(listing);
+            }
+            return stamps
+                .past
+                .before(version, wanted.name())
+                .map(has::test)
+                .orElseGet(() -> has.test(listing) && earlier != null && has.test(earlier));
+          });
     }
 
     private Line resolve(DependentLine dependent, String id) {
@@ -470,8 +697,9 @@ public final class Oracle {
       isRefused |= existed && restore.needsAbsence();
       boolean isNewer = false;
       if (canBeJudged(line)) {
-        List<Long> patches = stampsById.getOrDefault(id, new Stamps()).ofPatches();
-        Item held = stampsById.getOrDefault(id, new Stamps()).held;
+        Stamps holder = stampsById.getOrDefault(id, new Stamps()).copy();
+        List<Long> patches = holder.ofPatches();
+        Item held = holder.held;
         boolean isFirstNewer = !line.steps.isEmpty() && runPlain(line.steps.getFirst());
         isNewer = isFirstNewer;
         Item given = isFirstNewer && keepsNoField(line.steps.getFirst()) ? find(seq, id) : null;
@@ -483,6 +711,13 @@ public final class Oracle {
           addVersion(given, given);
         }
         Stamps stamps = stampsById.getOrDefault(id, new Stamps());
+        if (isNewer) {
+          stamps.past =
+              keepsPast() && !existed ? pastAfterRestore(line, isFirstNewer, holder) : new Past();
+          dropNeedlessPast(stamps);
+          stamps.past.trim(stamps.ofEveryField(), filters::newestOn);
+          stamps.allKeptOutBy = List.of();
+        }
         if (isFirstNewer && restore.keptOutBy() >= 0) {
           stamps.keptOutBy = restore.keptOutBy();
           Item put = Item.of(restore.keptOut(), last, vocabulary);
@@ -490,7 +725,11 @@ public final class Oracle {
           stamps.held =
               attributes().patched(put, newer, Objects.requireNonNullElse(stamps.held, put));
           held = put;
+          holder = new Stamps();
+          holder.keptOutBy = restore.keptOutBy();
+          var _ = holder.stampEveryField(line.steps.getFirst().version.orElseThrow(), false);
           for (Line step : line.steps.stream().skip(1).toList()) {
+            var _ = holder.stamp(step.names, step.version.orElseThrow(), false, attributes());
             held = attributes().patched(held, step.names, step.members);
           }
         } else if (!isFirstNewer || line.steps.getFirst().verb.equals("patch")) {
@@ -503,8 +742,7 @@ public final class Oracle {
         if (isNewer
             && stamps.keptOutBy >= 0
             && patches.stream().anyMatch(version -> version > stamps.ofEveryField())
-            && (patches.stream().anyMatch(stamps::precedesFilter)
-                || isSelected(Objects.requireNonNull(held), stamps.ofEveryField()))
+            && mayComeBack(holder, held)
             && bringBack(stamps, null)
             && !existed
             && restore.isOfAbsentListing()) {
@@ -548,6 +786,7 @@ public final class Oracle {
       }
       if (!line.verb.equals("patch") && stampsById.containsKey(id)) {
         stampsById.get(id).keptOutBy = -1;
+        stampsById.get(id).allKeptOutBy = List.of();
       }
       return true;
     }

@@ -2,12 +2,13 @@ package tessera.verify.oracle;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import tessera.index.schema.Field;
@@ -17,27 +18,57 @@ import tools.jackson.databind.node.StringNode;
 
 /** The filters of exact values that versioned deletes have had, each alternative by itself. */
 final class RememberedFilters {
-  /** The newest version of all, and the newest that no export brought. */
-  private record Newest(long ofAll, long ofDeletes) {}
+  private static final int MOST_VERSIONS = 8;
+
+  /** Its last versions, newest first, and the newest that no export brought. */
+  private record Newest(List<Long> ofAll, long ofDeletes) {}
 
   /** One field's value in a filter. */
   record Wanted(String name, JsonNode value) {}
 
   private final Map<Set<Wanted>, Newest> filters = new HashMap<>();
 
+  /** The version of the newest filter that has named each field. */
+  private final Map<String, Long> byField = new HashMap<>();
+
+  /** That of the newest filter ever, though the floor may have passed it. */
+  long newestEver = -1;
+
   RememberedFilters copy() {
     RememberedFilters copy = new RememberedFilters();
+    copy.newestEver = newestEver;
+    copy.byField.putAll(byField);
     copy.filters.putAll(filters);
     return copy;
   }
 
-  void remember(JsonNode filter, long version, boolean isRestored, Schema schema) {
+  void remember(
+      JsonNode filter, long version, boolean isRestored, boolean keepsEarlier, Schema schema) {
     for (Set<Wanted> exact : alternatives(filter, schema)) {
       filters.merge(
           exact,
-          new Newest(version, isRestored ? -1 : version),
-          (a, b) -> new Newest(Math.max(a.ofAll, b.ofAll), Math.max(a.ofDeletes, b.ofDeletes)));
+          new Newest(List.of(version), isRestored ? -1 : version),
+          (a, b) ->
+              new Newest(
+                  Stream.concat(a.ofAll.stream(), b.ofAll.stream())
+                      .distinct()
+                      .sorted(Comparator.reverseOrder())
+                      .limit(keepsEarlier ? MOST_VERSIONS : 1)
+                      .toList(),
+                  Math.max(a.ofDeletes, b.ofDeletes)));
     }
+  }
+
+  void noteFieldsOf(JsonNode filter, long version, Schema schema) {
+    List<Set<Wanted>> all = alternatives(filter, schema);
+    newestEver = all.isEmpty() ? newestEver : Math.max(newestEver, version);
+    all.stream()
+        .flatMap(Set::stream)
+        .forEach(wanted -> byField.merge(Past.fieldOf(wanted.name), version, Math::max));
+  }
+
+  long newestOn(String field) {
+    return byField.getOrDefault(field, -1L);
   }
 
   void forget(JsonNode filter, Schema schema) {
@@ -45,21 +76,28 @@ final class RememberedFilters {
   }
 
   void forgetBelow(long floor) {
-    filters.values().removeIf(newest -> newest.ofAll < floor);
+    filters.values().removeIf(newest -> newest.ofAll.getFirst() < floor);
+    byField.values().removeIf(newest -> newest < floor);
   }
 
-  /** The oldest above a version that holds, given whether a listing had a value just below one. */
-  OptionalLong oldestAbove(long version, boolean isRestore, BiPredicate<Wanted, Long> had) {
-    return filters.entrySet().stream()
-        .mapToLong(
-            filter -> {
-              long own = isRestore ? filter.getValue().ofDeletes : filter.getValue().ofAll;
-              return own > version && filter.getKey().stream().allMatch(each -> had.test(each, own))
-                  ? own
-                  : -1;
-            })
-        .filter(own -> own >= 0)
-        .min();
+  /**
+   * The versions above one at which a filter holds, ascending, given whether a listing had a value
+   * just below one.
+   */
+  List<Long> selectingAbove(long version, boolean isRestore, BiPredicate<Wanted, Long> had) {
+    Set<Long> selecting = new TreeSet<>();
+    filters.forEach(
+        (filter, own) -> {
+          List<Long> runs = new ArrayList<>(isRestore ? List.of(own.ofDeletes) : own.ofAll);
+          runs.removeIf(run -> run <= version);
+          if (runs.size() == MOST_VERSIONS) {
+            runs.add(version + 1);
+          }
+          runs.stream()
+              .filter(run -> filter.stream().allMatch(each -> had.test(each, run)))
+              .forEach(selecting::add);
+        });
+    return List.copyOf(selecting);
   }
 
   private static List<Set<Wanted>> alternatives(JsonNode filter, Schema schema) {

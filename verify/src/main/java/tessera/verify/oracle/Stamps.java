@@ -18,8 +18,15 @@ final class Stamps {
   /** The version of the oldest filter that keeps its last put out, or -1. */
   long keptOutBy = -1;
 
+  /** Those of all the filters that keep it out, if they are known. */
+  List<Long> allKeptOutBy = List.of();
+
+  Past past = new Past();
+
   Stamps copy() {
     Stamps copy = new Stamps();
+    copy.past = past.copy();
+    copy.allKeptOutBy = allKeptOutBy;
     copy.ofEveryField = ofEveryField;
     copy.held = held;
     copy.keptOutBy = keptOutBy;
@@ -42,7 +49,9 @@ final class Stamps {
 
   /** Whether a patch of this version belongs between a put that is kept out and its filter. */
   boolean precedesFilter(long version) {
-    return ofEveryField < version && version < keptOutBy;
+    return ofEveryField < version
+        && keptOutBy >= 0
+        && (version < keptOutBy || allKeptOutBy.stream().anyMatch(filter -> version < filter));
   }
 
   List<Long> ofPatches() {

@@ -106,6 +106,7 @@ final class Catalogue implements AutoCloseable {
     later.forEach(each -> unreached.put(Long.MAX_VALUE - unreached.size(), each));
     oracle = new Oracle(schema, unreached);
     oracle.rememberNoFiltersBefore(formats.hasLog(Formats.SIXTH_LOG) ? 0 : Long.MAX_VALUE);
+    oracle.keepNoPastBefore(formats.hasLog(Formats.SEVENTH_LOG) ? 0 : Long.MAX_VALUE);
     firstSchema = schema;
     disk = FileDisk.open(directory);
     loop = new SteppedLoop(indexMemoryBytes);

@@ -20,9 +20,9 @@ import tessera.verify.oracle.Json;
 import tessera.verify.oracle.Oracle;
 
 /**
- * Puts and patches that come after a {@code delete_where}, in any order, lose no listing that the
- * order of their versions keeps. That order needs no remembered filter, so it checks the oracle's
- * rules for those too.
+ * Puts and patches that come after a {@code delete_where}, in any order, end as in the order of
+ * their versions. That order needs no remembered filter, so it checks the oracle's rules for those
+ * too.
  */
 class LatePatchesTest {
   private static final Schema SCHEMA =
@@ -59,12 +59,10 @@ class LatePatchesTest {
         lines.put(DELETE_VERSION, delete);
         Oracle inOrder = new Oracle(SCHEMA);
         inOrder.apply(bytes(String.join("\n", lines.values())));
-        if (inOrder.get(1, id).isPresent()) {
-          kept++;
-          assertThat(catalogue.oracle.get(catalogue.oracle.seq(), id))
-              .as("after %s", arriving)
-              .isEqualTo(inOrder.get(1, id));
-        }
+        kept += inOrder.get(1, id).isPresent() ? 1 : 0;
+        assertThat(catalogue.oracle.get(catalogue.oracle.seq(), id))
+            .as("after %s", arriving)
+            .isEqualTo(inOrder.get(1, id));
       }
       Snapshot snapshot = catalogue.snapshot();
       comparison.export(Json.object(), 1, Integer.MAX_VALUE, () -> snapshot);
@@ -73,12 +71,12 @@ class LatePatchesTest {
     }
   }
 
-  /** By version. No patch after the delete sets its value, since that hides those before it. */
+  /** By version. */
   private static SortedMap<Integer, String> linesOf(String id, String field, Random random) {
     SortedMap<Integer, String> lines = new TreeMap<>();
     for (int i = 0; i < 4; i++) {
       int version = random.nextInt(DELETE_VERSION + 8);
-      String state = version < DELETE_VERSION && random.nextBoolean() ? "draft" : "s" + version;
+      String state = random.nextBoolean() ? "draft" : "s" + version;
       String change =
           switch (random.nextInt(5)) {
             case 0 -> "'stock':" + version;

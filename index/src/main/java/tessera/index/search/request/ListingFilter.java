@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToIntFunction;
@@ -83,6 +84,14 @@ public final class ListingFilter {
 
   public Query query() {
     return query;
+  }
+
+  /** Some ids beyond which it selects nothing, if it names any so. */
+  public Optional<Set<BytesRef>> onlyIds() {
+    return query.filter().stream()
+        .filter(Condition.Ids.class::isInstance)
+        .findAny()
+        .map(ids -> ((Condition.Ids) ids).ids());
   }
 
   /** Its values, and one for each condition that has none. */

@@ -20,6 +20,7 @@ import tessera.store.manifest.Manifest;
 import tessera.store.part.PartId;
 import tessera.store.write.Batch;
 import tessera.store.write.DiskState;
+import tessera.store.write.version.DeletedFilters;
 
 /**
  * Makes {@link BulkDraft}s beside the flushes, and tells them what is written meanwhile.
@@ -108,6 +109,19 @@ final class BulkDrafter {
   void note(Batch batch) {
     works.forEach(
         (_, work) -> work.state().note(batch.lines.stream().map(Batch.Line::id).toList()));
+    noteFilters(batch);
+  }
+
+  /** What a late patch makes of a listing depends on the remembered filters of its fields. */
+  void noteFilters(Batch batch) {
+    if (batch.hasRules) {
+      works.forEach(
+          (task, work) -> {
+            if (!task.batch().equals(batch) && DeletedFilters.bearOn(batch, task.batch())) {
+              work.state().loseTrack();
+            }
+          });
+    }
   }
 
   /** The states that must hear of what this task writes. */

@@ -5,7 +5,6 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -352,18 +351,23 @@ public final class BulkFlusher implements BulkWorker {
     private void apply(Targets targets, List<Callable<BulkFlush.Made>> drafted) {
       List<Callable<BulkFlush.Made>> jobs = new ArrayList<>(flush.jobs(targets, tail::newPartId));
       jobs.addAll(drafted);
-      Collection<PinnedState> others = drafts.statesBeside(task);
-      if (others.isEmpty() || targets.wholeSize() > context.tuning().bulkOverlayListings()) {
-        others.forEach(PinnedState::loseTrack);
+      if (drafts.statesBeside(task).isEmpty()
+          || targets.wholeSize() > context.tuning().bulkOverlayListings()) {
+        task.onLogged = () -> tellOthers(PinnedState::loseTrack);
         make(targets, jobs);
       } else {
         step(
             targets::ids,
             ids -> {
-              others.forEach(state -> state.note(ids));
+              task.onLogged = () -> tellOthers(state -> state.note(ids));
               make(targets, jobs);
             });
       }
+    }
+
+    private void tellOthers(Consumer<PinnedState> news) {
+      drafts.noteFilters(batch);
+      drafts.statesBeside(task).forEach(news);
     }
 
     private void make(Targets targets, List<Callable<BulkFlush.Made>> jobs) {

@@ -81,6 +81,7 @@ final class BulkIds {
         ids.append(new BytesRef(line.id().bytes()));
       }
     }
+    targets.broughtBack().forEach(id -> ids.append(new BytesRef(id.bytes())));
     add(ofLines, ids);
     return areTooMany() ? Map.of() : runs;
   }

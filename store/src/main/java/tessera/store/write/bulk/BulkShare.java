@@ -279,6 +279,12 @@ final class BulkShare {
           now = apply(line.of(target.id()), now, false);
         } else if (spares(targets.selectingLines() + filter, line.near(), target, now)) {
           count(target, targets.selectingLines() + filter);
+        } else if (!now.exists() && versions.selectsHeldPut(line.of(target.id()))) {
+          count(target, filter);
+          now = apply(line.of(target.id()), now, false);
+          if (now.exists()) {
+            targets.noteBroughtBack(target);
+          }
         }
       }
       return now;
@@ -319,7 +325,9 @@ final class BulkShare {
         stale.put(operation.line(), new String(operation.id(), UTF_8));
       }
       if (!now.exists() && versions.neededListing(operation)) {
-        missing.put(operation.line(), new String(operation.id(), UTF_8));
+        if (isNamed) {
+          missing.put(operation.line(), new String(operation.id(), UTF_8));
+        }
         return now;
       }
       if (admitted == null) {

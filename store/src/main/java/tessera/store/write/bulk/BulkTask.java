@@ -92,6 +92,8 @@ public final class BulkTask {
   /** Whether a turn has shown that it has much to index. A job may set it. */
   public volatile boolean needsBuild;
 
+  Runnable onLogged = () -> {};
+
   public BulkTask(WriteRequest request, Owner owner) {
     this.request = request;
     this.owner = owner;
@@ -140,5 +142,10 @@ public final class BulkTask {
     if (overlays == Overlays.AVOIDED) {
       targets.indexAll();
     }
+  }
+
+  /** Call it as its last flush is logged. One that is only judged disturbs no other's draft. */
+  public void noteLogged() {
+    onLogged.run();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.Operation;
@@ -32,6 +33,7 @@ import tessera.store.segment.StoredSegment;
 import tessera.store.write.Batch;
 import tessera.store.write.DependentOperation;
 import tessera.store.write.ListingId;
+import tessera.store.write.version.HeldPutScan;
 import tessera.store.write.version.Versioning;
 
 /**
@@ -68,6 +70,9 @@ final class FilterSelection {
    */
   private final long[][] places;
 
+  /** The ids of the puts that are kept out, and that a line selects. */
+  private List<ListingId> held = List.of();
+
   private FilterSelection(Manifest base, Batch batch, SegmentCache caches, HeapPool.Account heap) {
     this.base = base;
     this.batch = batch;
@@ -91,7 +96,18 @@ final class FilterSelection {
   /** Puts the filters to every listing. */
   static FilterSelection find(
       Manifest base, Batch batch, SegmentCache caches, HeapPool.Account heap, Runnable checkpoint) {
-    return new FilterSelection(base, batch, caches, heap).fill(checkpoint, Finder::scan);
+    return new FilterSelection(base, batch, caches, heap)
+        .fill(checkpoint, Finder::scan)
+        .holding(new HeldPutScan(base, batch, checkpoint).all());
+  }
+
+  private FilterSelection holding(List<ListingId> ids) {
+    held = ids;
+    return this;
+  }
+
+  List<ListingId> held() {
+    return held;
   }
 
   /** What the filters select in a later state, of the changed listings and the named alone. */
@@ -122,7 +138,10 @@ final class FilterSelection {
               long[] kept = known.apply(line).filter(place -> !contains(outdated, place)).toArray();
               finder.count(line, kept.length);
               return LongStream.concat(move(kept, later), finder.test(line, candidates)).sorted();
-            });
+            })
+        .holding(
+            new HeldPutScan(later, batch, checkpoint)
+                .among(Stream.concat(held.stream(), changed.stream()).toList()));
   }
 
   /** The places that the filter with this index, among the batch's, selects. */

@@ -7,12 +7,14 @@ import static tessera.store.write.bulk.FilterSelection.segmentOf;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -33,9 +35,9 @@ import tessera.store.write.version.DeletedFilters;
 import tessera.store.write.version.Versioning;
 
 /**
- * The listings that a bulk batch may change in one manifest: those that it names, and then those
- * that its filters select there. No other can come to be selected, since nothing changes it. Any
- * thread.
+ * The listings that a bulk batch may change in one manifest: those that it names or finds held, and
+ * then those that its filters select there. No other can come to be selected, since nothing changes
+ * it. Any thread.
  */
 final class Targets {
   /** The overlays of one commit. */
@@ -47,6 +49,7 @@ final class Targets {
   private final FilterSelection selection;
   private final Manifest base;
   private final AtomicLong madeBytes = new AtomicLong();
+  private final Set<ListingId> broughtBack = ConcurrentHashMap.newKeySet();
   private final List<Target> named = new ArrayList<>();
 
   /** Their {@linkplain FilterSelection places}, ascending. */
@@ -121,6 +124,15 @@ final class Targets {
   /** Jobs may call it at once, each for its own listings. */
   void noteMatch(Target target, int filter) {
     matches[target.index] |= 1L << filter;
+  }
+
+  /** Hears of a held put that a line with a filter has brought back. Jobs may call it at once. */
+  void noteBroughtBack(Target target) {
+    broughtBack.add(target.id);
+  }
+
+  Collection<ListingId> broughtBack() {
+    return broughtBack;
   }
 
   /** Visits the filters that were noted for an unnamed listing. There are none for any other. */
@@ -239,6 +251,7 @@ final class Targets {
         byId.computeIfAbsent(line.id(), _ -> new ArrayList<>(selection.lines)).add(line);
       }
     }
+    selection.held().forEach(id -> byId.computeIfAbsent(id, _ -> new ArrayList<>(selection.lines)));
     List<byte[]> ids = byId.keySet().stream().map(ListingId::bytes).toList();
     IdFinder found = SegmentAccess.of(segmentsOf(base), readers -> new IdFinder(readers, ids));
     byId.forEach(

@@ -91,6 +91,7 @@ public final class BulkWriter implements BulkTask.Owner {
       return;
     }
     if (!task.request.batch().isDryRun()) {
+      task.noteLogged();
       tail.append(result.commit(), result.payload());
     }
     answer(task, result.receipt());

@@ -80,6 +80,9 @@ public final class BulkVoter {
 
   /** The log has taken over the file that was indexed ahead, so no later attempt can use it. */
   void onPrepared() {
+    if (current != null) {
+      current.task.noteLogged();
+    }
     dropIf(each -> each.equals(current));
     current = null;
   }

@@ -4,17 +4,19 @@ import static tessera.index.listing.Operation.UNVERSIONED;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Refusal;
 import tessera.index.listing.ExactFilter;
+import tessera.index.listing.ExactValue;
+import tessera.index.listing.FieldHistory;
 import tessera.index.listing.FieldVersions;
 import tessera.index.listing.FilterRows;
 import tessera.index.listing.FilterRows.Step;
@@ -31,7 +33,7 @@ import tessera.store.write.version.VersionTable.Entry;
  * out the older puts of ids that come later. Every partition has them all. Immutable.
  */
 public final class DeletedFilters {
-  private static final ListingId ROOT = branchOf(ExactFilter.ALL);
+  static final ListingId ROOT = branchOf(ExactFilter.ALL);
 
   /** A row as a line has left it. */
   record Change(int line, FieldVersions row) {}
@@ -71,19 +73,31 @@ public final class DeletedFilters {
 
   private final List<Step> firstSteps;
   private final long newest;
+  private final long newestEver;
+  private final boolean hasSeventhLog;
+
+  /**
+   * Whether filters ask each field for strings or for others. It lacks those of earlier formats.
+   */
+  private final Map<String, Set<Step.Kind>> kindsByField = new HashMap<>();
+
+  /** By field, the version of the newest filter that names it, as the whole batch leaves them. */
+  private final Map<String, Long> newestByField = new HashMap<>();
 
   /** Takes the lines that {@linkplain Batch.Line#filters have filters}. */
   DeletedFilters(
       List<Batch.Line> lines,
       Function<List<ListingId>, Map<ListingId, Entry>> before,
       long floor,
+      boolean hasSeventhLog,
       Schema schema) {
+    this.hasSeventhLog = hasSeventhLog;
     this.before = before;
     this.schema = schema;
     Set<ListingId> keys = new LinkedHashSet<>(List.of(ROOT));
     for (ExactFilter filter : lines.stream().flatMap(line -> line.filters().stream()).toList()) {
       keys.add(keyOf(filter));
-      pathTo(filter).forEach(next -> keys.add(branchOf(next.shorter())));
+      FilterRows.forEachStepTo(filter, 0, false, (from, _) -> keys.add(branchOf(from)));
     }
     replaced = new HashMap<>(before.apply(List.copyOf(keys)));
     for (Batch.Line line : lines) {
@@ -94,15 +108,55 @@ public final class DeletedFilters {
     FieldVersions root = branchAt(ROOT, replaced);
     firstSteps = FilterRows.stepsFrom(root);
     newest = root.newest();
+    List<Step> named = firstSteps.stream().filter(step -> step.kind().namesField()).toList();
+    newestEver = named.stream().mapToLong(Step::newest).max().orElse(UNVERSIONED);
+    for (Step step : named) {
+      kindsByField.computeIfAbsent(step.group(), _ -> new HashSet<>()).add(step.kind());
+      if (step.newest() >= floor) {
+        newestByField.merge(step.group(), step.newest(), Math::max);
+      }
+    }
   }
 
-  /** The filter, and then each of its beginnings that has a value. */
-  private static List<ExactFilter> pathTo(ExactFilter filter) {
-    List<ExactFilter> path = new ArrayList<>(List.of(filter));
-    while (!path.getLast().shorter().lastGroup().isEmpty()) {
-      path.add(path.getLast().shorter());
+  /** Whether a batch changes filters of a field that another sets by filter, with a version. */
+  public static boolean bearOn(Batch batch, Batch other) {
+    Set<String> set = new HashSet<>();
+    for (Batch.Line line : other.lines) {
+      if (line.where() != null
+          && line.hasVersions()
+          && line.operation() instanceof Operation.Patch patch) {
+        set.addAll(FieldHistory.fieldsOf(patch, other.schema));
+      }
     }
-    return path;
+    return !set.isEmpty()
+        && batch.lines.stream()
+            .flatMap(line -> line.filters().stream())
+            .flatMap(filter -> filter.values().stream())
+            .anyMatch(value -> set.contains(ExactValue.fieldOf(value.name())));
+  }
+
+  /** The version of the newest, or a negative one. */
+  long newest() {
+    return newest;
+  }
+
+  /** The same of those that name a field and came with log format 7. */
+  long newestOn(String field) {
+    return newestByField.getOrDefault(field, UNVERSIONED);
+  }
+
+  /** The same of all since log format 7, including those that the floor has forgotten. */
+  long newestEver() {
+    return newestEver;
+  }
+
+  /** Whether one of its {@link #rows} outlasts the floor. */
+  boolean lasts(ListingId key) {
+    return hasSeventhLog && key.equals(ROOT);
+  }
+
+  boolean nameAnyField() {
+    return !newestByField.isEmpty();
   }
 
   private void note(ExactFilter filter, Batch.Line line) {
@@ -112,14 +166,12 @@ public final class DeletedFilters {
     FieldVersions row = rowAt(number + 1, key, replaced);
     FieldVersions next = FieldVersions.NONE;
     if (version != UNVERSIONED) {
-      next = FilterRows.after(row, filter, version, line.restoresFilter());
-      boolean isLast = true;
-      for (ExactFilter reached : pathTo(filter)) {
-        noteStep(reached.shorter(), new Step(reached.lastGroup(), isLast, version), number);
-        isLast = false;
-      }
+      next = FilterRows.after(row, filter, version, line.restoresFilter(), hasSeventhLog);
+      FilterRows.forEachStepTo(
+          filter, version, hasSeventhLog, (from, step) -> noteStep(from, step, number));
     }
-    if (next.newest() != row.newest() || next.wholeVersion() != row.wholeVersion()) {
+    if (!FilterRows.versionsOf(next).equals(FilterRows.versionsOf(row))
+        || next.wholeVersion() != row.wholeVersion()) {
       changes.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new Change(number, next));
     }
   }
@@ -144,22 +196,27 @@ public final class DeletedFilters {
   }
 
   /**
-   * The oldest newer delete that would have selected a put's listing, had it come in time. It goes
-   * down the trie level by level, and only along branches that the listing's values lead to.
+   * The versions of the newer deletes that would have selected a put's listing, had it come in
+   * time, ascending. It goes down the trie level by level, and only along branches that the
+   * listing's values lead to.
    *
    * @param admitted the put with the values of newer patches. Each counts from its version on.
    * @param sent the listing without them, or null for a restore, which does not have it. That came
    *     from the same snapshot as any restored filter, and so is not judged by those.
    * @param versions those of the listing after the put
    */
-  OptionalLong select(
-      Operation.Put admitted, @Nullable Listing sent, FieldVersions versions, LookUps lookUps) {
+  List<Long> select(
+      Operation.Put admitted,
+      @Nullable Listing sent,
+      FieldVersions versions,
+      FieldHistory history,
+      LookUps lookUps) {
     long own = versions.wholeVersion();
     if (newest <= own) {
-      return OptionalLong.empty();
+      return List.of();
     }
-    LongStream.Builder selecting = LongStream.builder();
-    var values = new ValueHistory(admitted.listing(), sent, versions, schema);
+    Set<Long> selecting = new TreeSet<>();
+    var values = new ValueHistory(admitted.listing(), sent, versions, history, schema);
     List<Place> places = placesAfter(ExactFilter.ALL, firstSteps, own, values);
     while (!places.isEmpty()) {
       List<ListingId> keys = places.stream().map(Place::key).toList();
@@ -174,30 +231,42 @@ public final class DeletedFilters {
           deeper.addAll(next);
         } else {
           FieldVersions row = rowAt(admitted.line(), keys.get(i), found);
-          long version = sent == null ? row.wholeVersion() : row.newest();
-          if (version > own && values.hadAll(filter.values(), version)) {
-            selecting.add(version);
+          for (long version :
+              sent == null ? List.of(row.wholeVersion()) : FilterRows.versionsAbove(own, row)) {
+            if (version > own && values.hadAll(filter.values(), version)) {
+              selecting.add(version);
+            }
           }
         }
       }
       places = deeper;
     }
-    return selecting.build().min();
+    return List.copyOf(selecting);
   }
 
-  private static List<Place> placesAfter(
+  private List<Place> placesAfter(
       ExactFilter from, List<Step> steps, long version, ValueHistory values) {
     List<Place> places = new ArrayList<>();
     for (Step step : steps) {
-      if (step.newest() > version && step.group().isEmpty()) {
+      if (step.newest() <= version || step.kind().namesField()) {
+        continue;
+      }
+      if (step.group().isEmpty()) {
         places.add(new Place(from, false));
-      } else if (step.newest() > version) {
+      } else {
         values.valuesIn(step.group()).stream()
-            .filter(from::canGoOnWith)
-            .forEach(value -> places.add(new Place(from.and(value), !step.isLast())));
+            .filter(value -> from.canGoOnWith(value) && mayBeAskedFor(value))
+            .forEach(
+                value ->
+                    places.add(new Place(from.and(value), step.kind() == Step.Kind.TO_BRANCH)));
       }
     }
     return places;
+  }
+
+  private boolean mayBeAskedFor(ExactValue value) {
+    Set<Step.Kind> kinds = kindsByField.get(ExactValue.fieldOf(value.name()));
+    return kinds == null || kinds.contains(Step.Kind.of(value));
   }
 
   private FieldVersions rowAt(int line, ListingId key, Map<ListingId, Entry> found) {

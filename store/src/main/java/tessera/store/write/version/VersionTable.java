@@ -3,8 +3,10 @@ package tessera.store.write.version;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import tessera.index.listing.FieldHistory;
 import tessera.index.listing.FieldVersions;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
@@ -30,16 +32,28 @@ public final class VersionTable {
   private static final int MAX_HELD_ROW_BYTES = 1024;
 
   /** An id's versions, and where the manifest has its row. */
-  record Entry(int segment, int position, FieldVersions versions, long deleteRank) {
-    static final Entry NONE = new Entry(IdFinder.NOWHERE, 0, FieldVersions.NONE, NOT_DELETED);
+  record Entry(
+      int segment, int position, FieldVersions versions, FieldHistory history, long deleteRank) {
+    static final Entry NONE =
+        new Entry(IdFinder.NOWHERE, 0, FieldVersions.NONE, FieldHistory.NONE, NOT_DELETED);
 
     /** Just the place of its row. */
     Entry forgotten() {
-      return with(FieldVersions.NONE, NOT_DELETED);
+      return new Entry(segment, position, FieldVersions.NONE, FieldHistory.NONE, NOT_DELETED);
     }
 
     Entry with(FieldVersions next, long nextDeleteRank) {
-      return new Entry(segment, position, next, nextDeleteRank);
+      return new Entry(segment, position, next, history, nextDeleteRank);
+    }
+
+    Entry with(FieldHistory next) {
+      return new Entry(segment, position, versions, next, deleteRank);
+    }
+
+    private Entry reading(BytesRef row, Schema schema) {
+      var in = new ByteArrayDataInput(row.bytes, row.offset, row.length);
+      FieldVersions read = FieldVersions.decode(in, row, schema);
+      return new Entry(segment, position, read, FieldHistory.decode(in), deleteRank);
     }
   }
 
@@ -91,7 +105,7 @@ public final class VersionTable {
           BytesRefBuilder row = new BytesRefBuilder();
           readers.getFirst().segment().expectStored(entry.position);
           readers.getFirst().segment().stored(entry.position, row);
-          return entry.with(FieldVersions.decode(row.get(), schema), entry.deleteRank);
+          return entry.reading(row.get(), schema);
         });
   }
 
@@ -106,7 +120,11 @@ public final class VersionTable {
         segment.stored(found.doc(i), row);
         Entry place =
             new Entry(
-                found.segment(i), found.doc(i), FieldVersions.NONE, segment.rank(found.doc(i)));
+                found.segment(i),
+                found.doc(i),
+                FieldVersions.NONE,
+                FieldHistory.NONE,
+                segment.rank(found.doc(i)));
         entries.put(ids.get(i), found(place, row.get()));
       }
     }
@@ -117,7 +135,7 @@ public final class VersionTable {
     if (row.length > MAX_HELD_ROW_BYTES && place.deleteRank == NOT_DELETED) {
       return new Found(place, row.length);
     }
-    Entry entry = remembered(place.with(FieldVersions.decode(row, schema), place.deleteRank));
+    Entry entry = remembered(place.reading(row, schema));
     return row.length > MAX_HELD_ROW_BYTES
             && (entry.versions.hasNewerFields() || entry.versions.keptOut() != null)
         ? new Found(place, row.length)

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.Refusal;
 import tessera.index.listing.FieldVersions;
+import tessera.index.listing.HeldValues;
 import tessera.index.listing.KeptOutPut;
 import tessera.index.listing.Listing;
 import tessera.index.listing.Operation;
-import tessera.index.listing.OperationReader;
 import tessera.index.schema.Schema;
 import tessera.index.segment.IdFinder;
 import tessera.index.updates.PatchSet;
@@ -46,7 +45,7 @@ import tessera.store.write.version.VersionTable.Found;
  *
  * <p>A line below the version floor may be older than a delete that has been forgotten. Only the
  * version of a put or a delete can tell, so without one the line is refused. A patch's cannot: it
- * may have made the row after the delete's had gone.
+ * may have made the row after the delete's had gone. Nor can any row tell of a delete by filter.
  */
 public final class Versioning {
   /** An entry that has changed, and its row's bytes. */
@@ -58,6 +57,7 @@ public final class Versioning {
   private final int format;
   private final boolean takesOrigins;
   private final boolean hasSixthLog;
+  private final boolean hasSeventhLog;
 
   /** The time that its deletes get. */
   private final long deleteRank;
@@ -79,6 +79,7 @@ public final class Versioning {
     format = base.config().formats().segment();
     takesOrigins = base.config().formats().hasLog(Formats.FIFTH_LOG);
     hasSixthLog = base.config().formats().hasLog(Formats.SIXTH_LOG);
+    hasSeventhLog = base.config().formats().hasLog(Formats.SEVENTH_LOG);
     // A lower rank would be that of a delete which 0.3.0 had forgotten.
     deleteRank = base.deletesKeptFromMillis() + base.seq();
   }
@@ -120,12 +121,13 @@ public final class Versioning {
         batch.hasRules
             ? batch.lines.stream().filter(line -> !line.filters().isEmpty()).toList()
             : List.of();
-    if (!hasSixthLog && lines.stream().anyMatch(Batch.Line::restoresFilter)) {
-      throw Formats.needsThisRelease("restore_filter");
+    if (!hasSixthLog && lines.stream().anyMatch(Batch.Line::hasVersions)) {
+      throw Formats.needsThisRelease("a filter that is to be remembered");
     } else if (hasSixthLog && !lines.isEmpty()) {
-      return new DeletedFilters(lines, this::filterRows, table.floor(), schema);
+      return new DeletedFilters(lines, this::filterRows, table.floor(), hasSeventhLog, schema);
     } else if (unchangedFilters == null) {
-      unchangedFilters = new DeletedFilters(List.of(), this::filterRows, table.floor(), schema);
+      unchangedFilters =
+          new DeletedFilters(List.of(), this::filterRows, table.floor(), hasSeventhLog, schema);
     }
     return unchangedFilters;
   }
@@ -200,7 +202,7 @@ public final class Versioning {
   /** Whether an answer lists it as stale, given what {@link Pending#admit} made of it. */
   public static boolean isStale(Operation sent, @Nullable Operation admitted) {
     return admitted == null
-        || (sent instanceof Operation.Put && admitted instanceof Operation.Delete);
+        || (!(sent instanceof Operation.Delete) && admitted instanceof Operation.Delete);
   }
 
   public static boolean needsEntry(Batch.Line line) {
@@ -217,12 +219,13 @@ public final class Versioning {
     private boolean broughtBack;
     private long absentBytes;
     private final DeletedFilters filters;
-    private final DeletedFilters.LookUps lookUps = new DeletedFilters.LookUps();
+    private final KeptOutPuts keptOut;
     private boolean changesFilters;
 
     /** Takes what {@link #filtersFor} gave for the batch, on the same base. */
     public Pending(DeletedFilters filters) {
       this.filters = filters;
+      keptOut = new KeptOutPuts(filters, schema, table.floor(), hasSeventhLog, deleteRank);
     }
 
     /** Adds the rows of the filters that the batch changes. Just one job does this for a batch. */
@@ -232,7 +235,8 @@ public final class Versioning {
           .forEach(
               (key, change) -> {
                 Entry place = filters.placeOf(key);
-                Entry entry = place.with(change.row(), deleteRank);
+                Entry entry =
+                    place.with(change.row(), filters.lasts(key) ? NOT_DELETED : deleteRank);
                 byte[] bytes = change.row().encode(schema);
                 own.put(key, new Written(entry, bytes));
                 sizeBytes += bytes.length;
@@ -245,9 +249,9 @@ public final class Versioning {
     }
 
     /**
-     * What the operation comes to, or null if it changes no listing for being too old. A put comes
-     * to a delete if a newer one by filter would have selected it, and a patch to that put if it
-     * takes the listing out of the filter.
+     * What the operation comes to, or null if it changes no listing for being too old. A put or a
+     * patch comes to a delete if a newer one by filter would have selected its listing, and a patch
+     * to that put if it takes the listing out of the filter.
      *
      * @param listing gives the listing as it is, or is null if there is none
      */
@@ -271,84 +275,67 @@ public final class Versioning {
       } else if (admitted instanceof Operation.Put put && isKeptOut(line, put, now)) {
         boolean isKnown = listing == null && now.deleteRank() != NOT_DELETED;
         countIfRemembered(line, bytesBefore, isKnown ? Share.OF_LATE_PUT_OF_KNOWN_ID : share);
-        return listing == null
-            ? null
-            : new Operation.Delete(put.line(), put.version(), false, put.origin(), put.id());
+        return listing == null ? null : deleteFor(line);
+      } else if (operation instanceof Operation.Patch) {
+        if (admitted instanceof Operation.Delete || (listing == null && sizeBytes > bytesBefore)) {
+          countIfRemembered(line, bytesBefore, share);
+        }
       } else if (admitted == null || restored != null) {
         return admitted;
-      } else if (operation instanceof Operation.Put && listing == null) {
-        limit.admitNewListing(operation.line());
-      } else if (operation instanceof Operation.Delete
-          ? now.deleteRank() == NOT_DELETED
-          : listing == null && sizeBytes > bytesBefore) {
+      } else if (operation instanceof Operation.Put put) {
+        if (isBelow(put.version(), Math.min(table.floor(), filters.newestEver()))
+            && !isBackfill(put, now)) {
+          throw belowFloor(line, put.version());
+        } else if (listing == null) {
+          limit.admitNewListing(operation.line());
+        }
+      } else if (operation instanceof Operation.Delete && now.deleteRank() == NOT_DELETED) {
         countIfRemembered(line, bytesBefore, share);
       }
       return admitted;
     }
 
-    /** A backfill is not: the filters have met its listing at that version, and left it. */
-    private boolean isKeptOut(Batch.Line line, Operation.Put admitted, Entry before) {
-      return admitted.version() != UNVERSIONED
-          && !(admitted.orEqual() && admitted.version() == before.versions().wholeVersion())
-          && keepOutIfSelected(
-              line,
-              admitted,
-              line.restored() == null ? ((Operation.Put) line.operation()).listing() : null);
-    }
-
-    /** It keeps its own version, so that a put which takes it out of the filter is still newer. */
-    private boolean keepOutIfSelected(
-        Batch.Line line, Operation.Put admitted, @Nullable Listing sent) {
-      Entry entry = entryOf(line.id());
-      OptionalLong oldest = select(admitted, sent, entry.versions());
-      if (oldest.isPresent()) {
-        KeptOutPut put = KeptOutPut.of(admitted.listing(), oldest.getAsLong(), schema);
-        FieldVersions next = entry.versions();
-        boolean holdsValues = entry.deleteRank() != NOT_DELETED;
-        hold(line, entry, (holdsValues ? next : holding(next, admitted::listing)).keeping(put));
-      }
-      return oldest.isPresent();
-    }
-
-    private OptionalLong select(Operation.Put put, @Nullable Listing sent, FieldVersions versions) {
-      return filters.select(put, sent, versions, lookUps);
-    }
-
-    /**
-     * Whether the patches of one side of a restore may bring back the put that the other holds. A
-     * patch that is newer than the filter may have replaced an older one. It tells nothing once no
-     * filter selects the put without it, as after {@code forget}.
-     */
-    private boolean mayBringBack(Operation late, FieldVersions holder, FieldVersions other) {
-      KeptOutPut kept = holder.keptOut();
-      if (kept == null || !other.hasFieldBetween(holder.wholeVersion(), Long.MAX_VALUE)) {
-        return false;
-      }
-      Operation.Put put = holder.amended(kept.asPut(late, holder.wholeVersion(), schema), schema);
-      return other.hasFieldBetween(holder.wholeVersion(), kept.version() - 1)
-          || select(put, put.listing(), holder).isPresent();
-    }
-
-    /**
-     * Judges a put that was kept out again, for a patch that may be older than its filter. Gives
-     * the put if no filter selects it now. The floor ends this, as it does that filter.
-     */
-    private Optional<Operation> bringBack(Batch.Line line, KeptOutPut kept) {
+    private static Operation deleteFor(Batch.Line line) {
       Operation late = line.operation();
+      return new Operation.Delete(late.line(), late.version(), false, late.origin(), late.id());
+    }
+
+    /** Whether a line's filter selects the put that is held for its id. */
+    public boolean selectsHeldPut(Batch.Line line) {
+      return hasSeventhLog
+          && line.selectsHeldPuts()
+          && keptOut.isSelected(line, entryOf(line.id()));
+    }
+
+    /** The filters have met its listing at that version, and left it. */
+    private static boolean isBackfill(Operation.Put put, Entry before) {
+      return put.orEqual() && put.version() == before.versions().wholeVersion();
+    }
+
+    private boolean isKeptOut(Batch.Line line, Operation.Put admitted, Entry before) {
+      Listing sent = line.restored() == null ? ((Operation.Put) line.operation()).listing() : null;
+      return admitted.version() != UNVERSIONED
+          && !isBackfill(admitted, before)
+          && holdIfAny(line, keptOut.keepingOut(admitted, sent, entryOf(line.id())));
+    }
+
+    private boolean holdIfAny(Batch.Line line, Optional<Entry> holder) {
+      holder.ifPresent(entry -> hold(line, entry, entry.versions()));
+      return holder.isPresent();
+    }
+
+    /** Judges a held put again, after a late patch. Gives the put if no filter selects it now. */
+    private Optional<Operation> bringBack(Batch.Line line) {
+      Operation late = line.operationWithId();
       Entry entry = entryOf(line.id());
-      FieldVersions versions = entry.versions();
-      if (kept.version() < table.floor()) {
-        return Optional.empty();
-      }
-      Operation.Put put =
-          versions.amended(kept.asPut(late, versions.wholeVersion(), schema), schema);
+      Operation.Put put = HeldValues.keptOutPut(entry.versions(), late, schema).orElseThrow();
       // Even where a newer patch has made it stale, it tells what the filter would have met.
       Listing then = late instanceof Operation.Patch it ? put.listing().patched(it) : put.listing();
-      if (keepOutIfSelected(line, put, then)) {
+      if (holdIfAny(line, keptOut.keepingOut(put, then, entry))) {
         return Optional.empty();
       }
       limit.admitNewListing(late.line());
-      write(line, entry.with(versions.withoutValues(), NOT_DELETED));
+      write(line, entry.with(entry.versions().withoutValues(), NOT_DELETED));
       broughtBack = true;
       return Optional.of(put);
     }
@@ -391,22 +378,14 @@ public final class Versioning {
         if (!hasSixthLog && patch.namesAttribute(schema)) {
           throw Formats.needsThisRelease("a version for one attribute");
         }
-        Optional<Operation.Patch> admitted = now.versions().admitted(patch, winsTies, schema);
-        if (admitted.isPresent() && listing != null) {
-          FieldVersions next = now.versions().after(admitted.get(), schema);
-          write(line, now.with(next, NOT_DELETED));
-          return next.amended(admitted.get(), listing, schema);
-        } else if (admitted.isPresent() && line.rule() == null) {
-          // One with an "if" is not held: that has not seen the listing for which it is meant.
-          hold(line, now, now.versions().holdingAlso(admitted.get(), schema).keeping(kept));
+        Operation.Patch admitted = now.versions().admitted(patch, winsTies, schema).orElse(null);
+        if (listing != null) {
+          return patch(line, admitted, now, listing);
         }
-        if (kept != null
-            && line.rule() == null
-            && patch.version() < kept.version()
-            && now.versions().admits(patch.stamp(), false)) {
-          return bringBack(line, kept).orElse(admitted.orElse(null));
-        }
-        return admitted.orElse(null);
+        // One with an "if" is not held: that has not seen the listing for which it is meant.
+        return line.rule() == null || line.selectsHeldPuts()
+            ? holdPatch(line, admitted, now)
+            : admitted;
       }
       FieldVersions known = now.versions();
       if (!known.admits(operation.stamp(), winsTies)) {
@@ -414,12 +393,49 @@ public final class Versioning {
       }
       if (operation instanceof Operation.Put put) {
         FieldVersions next = holding(known.afterPut(put.stamp(), winsTies), listing);
-        write(line, now.with(next.withoutValues(), NOT_DELETED));
-        return next.hasNewerFields() ? next.amended(put, schema) : put;
+        Entry noted = keptOut.noting(put, next, now, listing != null);
+        write(line, noted.with(next.withoutValues(), NOT_DELETED));
+        return next.hasNewerFields() ? HeldValues.amended(put, next, schema) : put;
       }
       FieldVersions next = holding(known.afterDelete(operation.stamp()), listing);
       write(line, now.with(next, deleteRank));
       return operation;
+    }
+
+    private @Nullable Operation patch(
+        Batch.Line line, Operation.@Nullable Patch admitted, Entry now, Supplier<Listing> listing) {
+      Operation.Patch sent = (Operation.Patch) line.operation();
+      Optional<Entry> noted = keptOut.noting(sent, admitted, now, listing);
+      if (admitted == null && noted.isEmpty()) {
+        return null;
+      }
+      FieldVersions next =
+          admitted == null ? now.versions() : now.versions().after(admitted, schema);
+      write(line, noted.orElse(now).with(next, NOT_DELETED));
+      Operation.Patch applied = admitted == null ? null : next.amended(admitted, listing, schema);
+      return noted.isPresent()
+              && holdIfAny(
+                  line, keptOut.keepingOut(sent, applied, listing, now, entryOf(line.id())))
+          ? deleteFor(line)
+          : applied;
+    }
+
+    private @Nullable Operation holdPatch(
+        Batch.Line line, Operation.@Nullable Patch admitted, Entry now) {
+      Operation.Patch sent = (Operation.Patch) line.operationWithId();
+      Optional<Entry> noted = keptOut.noting(sent, admitted, now, null);
+      if (admitted != null) {
+        FieldVersions next = now.versions().holdingAlso(admitted, schema);
+        hold(line, noted.orElse(now), next.keeping(now.versions().keptOut()));
+        if (admitted.namesAttribute(schema)) {
+          HeldValues.requireFit(next, sent, schema);
+        }
+      } else {
+        noted.ifPresent(entry -> write(line, entry));
+      }
+      return keptOut.awaits(now, sent) && keptOut.mayComeBack(sent, now)
+          ? bringBack(line).orElse(admitted)
+          : admitted;
     }
 
     public long sizeBytes() {
@@ -477,6 +493,8 @@ public final class Versioning {
       if (isStale && (restored.isEarly() || !own.isEarly())) {
         return null;
       }
+      Entry before = now;
+      now = isStale ? now : keptOut.noting(whole, restored, applies, now, listing != null);
       FieldVersions next = own.holdingAlso(newer, schema);
       if (applies ? !isPut : listing == null) {
         next = restored.isEarly() ? next : next.afterUnversioned();
@@ -488,9 +506,11 @@ public final class Versioning {
         }
         Operation result = isPut || isStale ? null : whole;
         // The put and a late patch may meet here, one from the export and one from the cluster.
+        Entry holder = applies ? Entry.NONE.with(restored, deleteRank) : before;
         FieldVersions other = applies ? now.versions() : restored;
-        return kept != null && mayBringBack(whole, applies ? restored : own, other)
-            ? bringBack(line, kept).orElse(result)
+        return other.hasFieldBetween(holder.versions().wholeVersion(), Long.MAX_VALUE)
+                && keptOut.mayComeBack(whole, holder)
+            ? bringBack(line).orElse(result)
             : result;
       }
       write(line, now.with(next.afterUnversioned().withoutValues(), NOT_DELETED));
@@ -499,7 +519,7 @@ public final class Versioning {
         return next.amended(patch, Objects.requireNonNull(listing), schema);
       }
       return restored.hasWhole() && own.hasNewerFields()
-          ? next.amended((Operation.Put) whole, schema)
+          ? HeldValues.amended((Operation.Put) whole, next, schema)
           : whole;
     }
 
@@ -523,14 +543,7 @@ public final class Versioning {
 
     /** Keeps a patch that may have overtaken its put, or a put that a patch may bring back. */
     private void hold(Batch.Line line, Entry now, FieldVersions next) {
-      if (next.heldAsListingBytes(line.id().bytes().length) > OperationReader.MAX_LISTING_BYTES) {
-        throw Refusal.Code.TOO_LARGE.because(
-            "line %d: the patches that wait for this listing's put would pass %d bytes%s"
-                .formatted(
-                    line.operation().line(),
-                    OperationReader.MAX_LISTING_BYTES,
-                    next.keptOut() == null ? "" : ", with the put that a filter keeps out"));
-      }
+      RowLimits.requireRoomToHold(line, next);
       write(line, now.with(next, deleteRank));
     }
 
@@ -572,17 +585,11 @@ public final class Versioning {
       if (!takesOrigins && next.versions().hasOrigins()) {
         throw Formats.needsThisRelease("an origin");
       }
-      Entry entry = table.remembered(next);
+      Entry entry = keptOut.trimmed(table.remembered(next));
       byte[] bytes = entry.versions().encode(schema);
+      RowLimits.requireRoomForNames(line, entry.versions(), bytes.length);
+      bytes = entry.history().encodeAfter(bytes);
       rowBytes += bytes.length;
-      // A delete is never too large: all that it adds is values, and a listing's are bounded.
-      if (bytes.length > OperationReader.MAX_VERSIONS_BYTES
-          && !(line.operation() instanceof Operation.Delete && line.restored() == null)
-          && bytes.length - entry.versions().heldBytes() > OperationReader.MAX_VERSIONS_BYTES) {
-        throw Refusal.Code.TOO_LARGE.because(
-            "line %d: the names and versions of the listing's patched fields would pass %d bytes; put it whole, with a newer version"
-                .formatted(line.operation().line(), OperationReader.MAX_VERSIONS_BYTES));
-      }
       Written before = own.put(line.id(), new Written(entry, bytes));
       sizeBytes += bytes.length - (before == null ? 0 : before.bytes.length);
     }
