@@ -1647,7 +1647,9 @@ components:
           additionalProperties: {type: string}
         held:
           type: object
-          description: Those fields' values, while the listing is deleted.
+          description: >-
+            Those fields' values, while the listing is deleted. One for a stored member that is named like an
+            attribute may be wrapped, as `{"$stored": VALUE}`.
           additionalProperties: true
     ExportLine:
       oneOf:

@@ -17,12 +17,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Json;
+import tessera.index.listing.FieldVersions;
+import tessera.index.listing.Operation;
 import tessera.index.listing.Projection;
 import tessera.index.schema.Schema;
 import tessera.index.search.Searcher;
 import tessera.store.config.Formats;
 import tessera.store.read.Snapshot;
+import tessera.store.write.Batch;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
@@ -203,6 +207,34 @@ class AttributeWritesTest {
     save(line);
 
     assertThat(get("a")).isEqualTo(tree("{'id':'a'," + members + "}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'XL'", "null", "9"})
+  void aHeldValueOfSuchAMemberIsStillThatAfterAnExport(String value) {
+    String patch = "{'patch':{'id':'own','specs.size':%s},'misfits':['specs.size'],'version':3}";
+    String put = "{'put':{'id':'%s','specs':{'size':'L'}},'version':1}";
+    String line = patch.formatted(value).replace('\'', '"');
+    var sent = Batch.parse(line.getBytes(UTF_8), null, SCHEMA).lines.getFirst().operation();
+    String exported = FieldVersions.NONE.holdingAlso((Operation.Patch) sent, SCHEMA).toJson(true);
+
+    save(line + "\n{'restore':{'id':'copy'},'versions':" + exported + "}");
+    save(put.formatted("own") + "\n" + put.formatted("copy"));
+
+    assertThat(get("own").path("specs")).isEqualTo(tree("{'size':'L'}"));
+    assertThat(get("copy")).isEqualTo(get("own").asObject().put("id", "copy"));
+  }
+
+  @Test
+  void aRecordOfTheWholeFieldIsNoRepeatAfterOneOfAnAttribute() {
+    String record =
+        "{'patch':{'id':'a',%s},'version':5,'origin':{'log':1,'offset':%d,'checksum':%d}}";
+    save("{'put':{'id':'a'},'version':1}");
+    save(record.formatted("'specs':{'colour':'red'}", 0, 77));
+    save(record.formatted("'specs.colour':'blue'", 1, 88));
+    save(record.formatted("'specs':{'colour':'red'}", 2, 77));
+
+    assertThat(get("a").path("specs")).isEqualTo(tree("{'colour':'red'}"));
   }
 
   @Test

@@ -34,6 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class AttributeMembers {
   private static final BytesRef NULL = new BytesRef("null");
+  private static final String STORED = "$stored";
 
   private final List<StoredMember> members;
   private final Schema schema;
@@ -122,6 +123,37 @@ final class AttributeMembers {
   /** The value of a change that sets the namesake to this JSON, or removes it if that is empty. */
   static BytesRef forNamesake(BytesRef json) {
     return StoredMember.markedAsMisfit(json.length == 0 ? NULL : json);
+  }
+
+  /**
+   * A held value as an export gives it. One that is for a namesake, and would pass for the
+   * attribute's, is wrapped in an object, which no attribute can be.
+   */
+  static String exported(String name, BytesRef value) {
+    BytesRef json = StoredMember.jsonOf(value);
+    if (name.indexOf('.') >= 0 && StoredMember.isMisfit(json.bytes, json.offset)) {
+      JsonNode own = treeOf(json);
+      if (own.isNull()
+          || own.isString()
+          || (own.isArray() && own.valueStream().allMatch(JsonNode::isString))) {
+        return Json.MAPPER.createObjectNode().set(STORED, own).toString();
+      }
+    }
+    return json.utf8ToString();
+  }
+
+  /** Reads what {@link #exported} gave. */
+  static StoredMember restored(StoredMember held, Schema schema) {
+    BytesRef value = held.value();
+    if (value.length == 0
+        || value.bytes[value.offset] != '{'
+        || attributeOf(held.name(), schema).isEmpty()) {
+      return held;
+    }
+    JsonNode wrapper = treeOf(value);
+    return wrapper.size() == 1 && wrapper.has(STORED)
+        ? held.with(forNamesake(new BytesRef(Json.MAPPER.writeValueAsBytes(wrapper.get(STORED)))))
+        : held;
   }
 
   /** The attribute's JSON, which is empty if it has none. */

@@ -28,7 +28,7 @@ final class ExportedVersions {
           }
         });
     values.forEach(
-        (name, value) -> held.add("\"" + name + "\":" + StoredMember.jsonOf(value).utf8ToString()));
+        (name, value) -> held.add("\"" + name + "\":" + AttributeMembers.exported(name, value)));
     Stream.of(
             deleted ? "\"deleted\":true" : "",
             deleted && isEarly ? "\"early\":true" : "",

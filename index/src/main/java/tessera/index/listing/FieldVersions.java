@@ -168,14 +168,24 @@ public final class FieldVersions {
       for (StoredMember change : MemberCursor.decode(patch.changes())) {
         next.computeIfPresent(
             change.nameIn(schema),
-            (_, field) -> new Newer(stamp.passing(field.stamp, exists), field.value));
+            (_, field) -> {
+              Stamp passed = stamp.passing(field.stamp, exists);
+              return allOutlast(attributesUnder(change, schema), passed)
+                  ? new Newer(passed, field.value)
+                  : field;
+            });
       }
       return next.equals(newer) ? Optional.empty() : Optional.of(new FieldVersions(whole, next));
     }
     Stamp next = stamp.passing(whole, exists);
-    return next.equals(whole) || newer.values().stream().anyMatch(it -> !outlasts(it, next, true))
+    return next.equals(whole) || !allOutlast(newer, next)
         ? Optional.empty()
         : Optional.of(replacedBy(next, true));
+  }
+
+  /** If not, a record in between has changed a part of it, and so it is no repeat. */
+  private static boolean allOutlast(Map<String, Newer> parts, Stamp whole) {
+    return parts.values().stream().allMatch(it -> outlasts(it, whole, true));
   }
 
   /** The patch with just the fields in which it is newer, or nothing if there are none. */

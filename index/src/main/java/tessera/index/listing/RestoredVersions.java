@@ -6,6 +6,7 @@ import static tessera.index.Refusal.Code.TOO_LARGE;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
 import tessera.index.schema.Schema;
@@ -76,7 +77,10 @@ final class RestoredVersions {
     Map<String, Stamp> stamps = new HashMap<>();
     fields.forEach((name, version) -> stamps.put(name, new Stamp(version, origins.get(name))));
     FieldVersions versions = FieldVersions.of(whole(), isEarly, stamps);
-    return (isDeleted ? versions.holdingByName(members, schema) : versions.holding(members, schema))
+    UnaryOperator<StoredMember> asHeld = member -> AttributeMembers.restored(member, schema);
+    return (isDeleted
+            ? versions.holdingByName(members.stream().map(asHeld).toList(), schema)
+            : versions.holding(members, schema))
         .keeping(keptOutBy < 0 ? null : KeptOutPut.of(members, keptOutBy, schema))
         .encode(schema);
   }

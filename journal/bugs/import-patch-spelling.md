@@ -1,0 +1,9 @@
+# The column GRÖSSE adds a second attribute beside größe
+
+**Found by** a model that reproduced a note of 0.6.0's journal.
+
+**Cause.** `FieldMapping.loose` lowered a name's case, and the capitals of ß are SS.
+
+**Fix.** It uses ICU's full case folding, and takes Turkish I and İ for their small letters.
+
+**Test.** `ErasuresTest.aColumnFindsItsAttributeUnderFullCaseFolding`.
