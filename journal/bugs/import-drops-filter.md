@@ -10,3 +10,5 @@ A put's values are now offered in both spellings, 11 and "11".
 **A wrong guess.** Offering both always doubled the look-ups for numeric keywords, and a test of their limit failed. The root now says for which kind of value each field is asked.
 
 **Tests.** `DeletedFiltersTest.aFilterOfAnEarlierTypeCanBeRestored`. Two lines that `restore_filter` used to refuse, for their field's type, are valid now.
+
+A tester, which was a model, found the case of a keyword that becomes text independently, as `reindex-silences-filter`.

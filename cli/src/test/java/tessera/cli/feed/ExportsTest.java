@@ -194,7 +194,7 @@ class ExportsTest {
         """
         {"tessera:deleted":"{\\"%s\\":\\"s7\\"}","tessera:versions":{"deleted":true,"filter":true,"whole":3}}
         """;
-    run.of("a.ndjson", row.formatted("shop") + row.formatted("title"), "--map=shop=seller");
+    run.of("a.ndjson", row.formatted("shop") + row.formatted("unknown"), "--map=shop=seller");
     String restore = "{\"restore_filter\":{\"seller\":\"s7\"},\"version\":3}";
     assertThat(run.operations)
         .as("before all rows, and in its place")
