@@ -17,7 +17,7 @@ Keys age meanwhile as on a short disk. One moment of served time can now have an
 
 **A failed try.** At first a refused batch of deletes on a short disk began a pause too. `aLowerLimitAndOneBatchFreeADiskOfRememberedDeletes` failed: the deletes that got in between refusals all had the present time, and no lower limit freed them. Such a batch revives nothing, so it is left out.
 
-**Tests.** In `WaitingForRoomTest`, both forms of `aBatchThatLacksRoomOnADiskThatIsNotShortFindsItsDeletes` and `soDoesOneThatFindsTheDiskShortAtEveryTry` failed before. The tester's script holds, also with `--where`.
+**Tests.** In `WaitingForRoomTest`, both forms of `aBatchThatLacksRoomOnADiskThatIsNotShortFindsItsDeletes` and `aBatchThatFindsTheDiskShortAtEveryTryFindsItsDeletes` failed before. The tester's script holds, also with `--where`.
 A disk that a feed of puts and deletes had filled was still freed by a lower `--keep-deletes`.
 
 **Cost.** Deletes are kept 11 minutes longer for each spell of refusals. While one client keeps repeating a batch that cannot fit, none expires, and a lower limit does not free those that come meanwhile. They can then [fill the disk](full-disk-stops-expiry.md).

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.index.Refusal;
 import tessera.store.config.ConfigChange;
+import tessera.store.env.Loop.Lane;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Refused;
 import tessera.store.write.WriteOutcome.Saved;
@@ -73,7 +74,25 @@ class WaitingForSpaceTest {
   }
 
   @Test
-  void soDoesOneThatFindsTheDiskShortAtEveryTry() {
+  void aBatchThatIsIndexedAheadGivesItsRoomToOtherWrites() {
+    String words = IntStream.range(0, 100).mapToObj(n -> "word" + n).collect(joining(" "));
+    String rename = "{\"patch_where\":{\"stock\":0},\"set\":{\"title\":\"%s\"}}".formatted(words);
+    leaveFree(100 << 20);
+    rig.loop.holdUp(Lane.MERGE);
+    CompletableFuture<WriteOutcome> large = rig.submit(rename, null);
+    rig.loop.pass(ofSeconds(1));
+    rig.loop.runHeld(Lane.MERGE); // It selects, and sets its room aside.
+
+    leaveFree(200 << 10);
+    assertThat(write(put("other", 1), null)).isInstanceOf(Saved.class);
+
+    rig.loop.letGo(Lane.MERGE);
+    assertUnavailable(large.resultNow());
+    assertThat(write(put("other", 2), null)).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void aBatchThatFindsTheDiskShortAtEveryTryFindsItsDeletes() {
     for (int tries = 0; tries < 3; tries++) {
       leaveFree(0);
       assertUnavailable(write(LATE_PUTS, null));

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import tessera.index.Refusal;
 import tessera.store.env.Disk;
 import tessera.store.env.DiskFullException;
 import tessera.store.file.DataFile;
@@ -215,6 +216,7 @@ public final class DiskSpace {
   /** Counts a write that was made since the last {@link #refresh}. */
   public void took(long sizeBytes) {
     freeBytes = Math.max(0, freeBytes - sizeBytes);
+    limitThoseThatGiveWay();
   }
 
   /** The free space at the last {@link #refresh}, less what was logged or merged since. */
@@ -342,15 +344,29 @@ public final class DiskSpace {
     // What a standby lacks may be just the files that a small merge would free.
     long smallBytes = Math.min(leastBytes() / 2, freeBytes - leftBytes);
     long roomBytes = Math.max(usableBytes() - leftBytes, smallBytes);
-    return spent ? 0 : Math.max(0, roomBytes - unwrittenBytes());
+    return spent
+        ? 0
+        : Math.max(0, roomBytes - unwrittenBytes(/* givesWay= */ true) - unwrittenBytes());
   }
 
   /** Sets room aside for a merge's output, if there is enough. */
   public Optional<Reservation> reserve(long sizeBytes) {
+    return reserve(sizeBytes, /* givesWay= */ false);
+  }
+
+  /**
+   * The same for a batch's files. Other writes may take that room, and its job then throws a
+   * retryable refusal before the disk comes to be short.
+   */
+  public Optional<Reservation> reserveGivingWay(long sizeBytes) {
+    return reserve(sizeBytes, /* givesWay= */ true);
+  }
+
+  private Optional<Reservation> reserve(long sizeBytes, boolean givesWay) {
     if (sizeBytes > mergeableBytes()) {
       return Optional.empty();
     }
-    reservations.add(new Reservation(sizeBytes));
+    reservations.add(new Reservation(sizeBytes, givesWay));
     limitOverruns();
     return Optional.of(reservations.getLast());
   }
@@ -471,9 +487,13 @@ public final class DiskSpace {
   }
 
   private long unwrittenBytes() {
+    return unwrittenBytes(/* givesWay= */ false);
+  }
+
+  private long unwrittenBytes(boolean givesWay) {
     long bytes = 0;
     for (Reservation reservation : reservations) {
-      bytes += reservation.unwrittenBytes();
+      bytes += reservation.givesWay == givesWay ? reservation.unwrittenBytes() : 0;
     }
     return bytes;
   }
@@ -482,6 +502,16 @@ public final class DiskSpace {
   private void limitOverruns() {
     long takenBytes = reservations.stream().mapToLong(Reservation::measuredOverrunBytes).sum();
     mostOverrunBytes = (mergeableBytes() + takenBytes) / 2;
+    limitThoseThatGiveWay();
+  }
+
+  private void limitThoseThatGiveWay() {
+    for (Reservation reservation : reservations) {
+      if (reservation.givesWay) {
+        reservation.mostBytes =
+            reservation.measuredBytes + usableBytes() - neededBytes() - marginBytes;
+      }
+    }
   }
 
   /** Room for a job's files. What has been written is no longer free, and so counts no more. */
@@ -490,7 +520,11 @@ public final class DiskSpace {
     private final List<DataFile> files = new CopyOnWriteArrayList<>();
     private long measuredBytes;
 
-    private Reservation(long sizeBytes) {
+    private final boolean givesWay;
+    private volatile long mostBytes = Long.MAX_VALUE;
+
+    private Reservation(long sizeBytes, boolean givesWay) {
+      this.givesWay = givesWay;
       this.sizeBytes = sizeBytes;
     }
 
@@ -522,6 +556,9 @@ public final class DiskSpace {
 
     /** A small merge is not blamed for another's overrun, or for the fixed size of a segment. */
     private void requireRoom(DataFile file) {
+      if (givesWay && usedBytes() > mostBytes) {
+        throw Refusal.Code.UNAVAILABLE.because("the primary lacks the disk space for this batch");
+      }
       if (overrunBytes() > leastBytes()
           && reservations.stream().mapToLong(Reservation::overrunBytes).sum() > mostOverrunBytes) {
         throw new DiskFullException(file.name());

@@ -117,7 +117,7 @@ final class BulkSegmentBuilder {
   private void index(Targets targets, long roomBytes) {
     Schema next = base.nextSchema();
     Optional<DiskSpace.Reservation> room =
-        context.space().reserve(roomBytes * (next == null ? 1 : 2));
+        context.space().reserveGivingWay(roomBytes * (next == null ? 1 : 2));
     if (room.isEmpty()) {
       fail(Refusal.Code.UNAVAILABLE.because("the primary lacks the disk space for this batch"));
       return;
