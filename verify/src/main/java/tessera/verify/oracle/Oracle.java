@@ -22,8 +22,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.index.schema.Field;
-import tessera.index.schema.FieldType;
 import tessera.index.schema.Schema;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -73,7 +71,7 @@ public final class Oracle {
    * @param forgets whether it is a delete that drops the id's versions
    * @param steps the plain lines that a {@code restore} stands for
    */
-  private record Line(
+  record Line(
       String verb,
       List<String> names,
       Item members,
@@ -427,11 +425,11 @@ public final class Oracle {
       Stamps stamps = stampsById.computeIfAbsent(id, _ -> new Stamps());
       Stamps before = stamps.copy();
       boolean isPatch = line.verb.equals("patch");
-      boolean addsToPast = isPatch && keepsPast() && addToPast(line, stamps, old);
+      boolean addsToPast = isPatch && keepsPast() && past().addPatch(line, stamps, old);
       boolean isNewer = runPlain(line);
-      dropNeedlessPast(stamps);
+      past().dropNeedless(stamps);
       if (line.verb.equals("put") && isNewer && keepsPast()) {
-        addPutToPast(line, stamps, old != null);
+        past().addPut(line, stamps, old != null, Objects.requireNonNull(find(seq, id)));
       }
       stamps.past.trim(stamps.ofEveryField(), filters::newestOn);
       if (!isPatch) {
@@ -462,131 +460,8 @@ public final class Oracle {
       return isNewer;
     }
 
-    /** Call it before the patch is applied. */
-    private boolean addToPast(Line patch, Stamps stamps, @Nullable Item listing) {
-      if (listing == null && !patch.mayBeHeld()) {
-        return false;
-      }
-      long version = patch.version.orElseThrow();
-      List<String> won =
-          stamps.olderThan(version, patch.orEqual && listing != null, patch.names, attributes());
-      Past known = stamps.past.copy();
-      boolean adds = false;
-      for (String name : patch.names.stream().filter(this::canBeFiltered).toList()) {
-        String field = Past.fieldOf(name);
-        long own = stamps.of(name, attributes());
-        boolean wins = won.contains(name);
-        OptionalLong since = known.oldestOf(field);
-        boolean isKept;
-        if (since.isPresent()) {
-          isKept = wins || listing == null || version > since.getAsLong();
-        } else if (listing == null) {
-          isKept = stamps.keptOutBy >= 0 || !patchedIn(field, stamps).isEmpty();
-        } else {
-          isKept = wins && stamps.hasOneForEveryField() && filters.newestOn(field) > own;
-        }
-        if (isKept && (wins || (version > stamps.ofEveryField() && version != own))) {
-          if (stamps.past.oldestOf(field).isEmpty()) {
-            Item present = Objects.requireNonNull(listing != null ? listing : stamps.held);
-            addPatchesToPast(field, stamps, present);
-            if ((listing != null || stamps.keptOutBy >= 0)
-                && !patchedIn(field, stamps).contains(field)) {
-              stamps.past.add(new Past.Value(stamps.ofEveryField(), field, present), true);
-            }
-          }
-          Item alone =
-              attributes().patched(patch.members.only(List.of()), List.of(name), patch.members);
-          stamps.past.add(new Past.Value(version, name, alone), wins);
-          adds = true;
-        }
-      }
-      return adds;
-    }
-
-    /** Call it after the put is applied. */
-    private void addPutToPast(Line put, Stamps stamps, boolean existed) {
-      Item sent = attributes().gathered(put.members, put.names);
-      for (Field field : schemaAt(seq).fields()) {
-        boolean isKnown = stamps.past.oldestOf(field.name()).isPresent();
-        if (!patchedIn(field.name(), stamps).isEmpty() && (isKnown || !existed)) {
-          if (!isKnown) {
-            addPatchesToPast(field.name(), stamps, Objects.requireNonNull(find(seq, sent.id())));
-          }
-          stamps.past.add(
-              new Past.Value(stamps.ofEveryField(), field.name(), sent), put.orEqual && existed);
-        }
-      }
-    }
-
-    /** That of the row from before, and what each side has now. */
-    private Past pastAfterRestore(Line line, boolean isFirstNewer, Stamps before) {
-      Stamps both = before.copy();
-      List<String> fields =
-          schemaAt(seq).fields().stream().map(Field::name).filter(this::canBeFiltered).toList();
-      if (before.keptOutBy < 0 && fields.stream().allMatch(it -> patchedIn(it, before).isEmpty())) {
-        return new Past();
-      }
-      for (String field : fields) {
-        if (before.past.oldestOf(field).isEmpty() && before.held != null) {
-          addPatchesToPast(field, both, before.held);
-          if (before.keptOutBy >= 0 && !patchedIn(field, before).contains(field)) {
-            both.past.add(new Past.Value(before.ofEveryField(), field, before.held), false);
-          }
-        }
-      }
-      Line first = line.steps.getFirst();
-      long whole = first.verb.equals("patch") ? -1 : first.version.orElse(-1);
-      Set<String> ofPut = new HashSet<>(fields);
-      for (Line step : line.steps) {
-        if (step.verb.equals("patch") && step.version.orElseThrow() > whole) {
-          for (String name : step.names.stream().filter(this::canBeFiltered).toList()) {
-            Item alone =
-                attributes().patched(step.members.only(List.of()), List.of(name), step.members);
-            both.past.add(new Past.Value(step.version.orElseThrow(), name, alone), false);
-            ofPut.remove(name);
-          }
-        }
-      }
-      RestoreLine restore = Objects.requireNonNull(line.restore);
-      if (isFirstNewer && whole >= 0 && (first.verb.equals("put") || restore.keptOutBy() >= 0)) {
-        Item put =
-            first.verb.equals("put")
-                ? attributes().gathered(first.members, first.names)
-                : Item.of(restore.keptOut(), last, vocabulary);
-        ofPut.forEach(field -> both.past.add(new Past.Value(whole, field, put), false));
-      }
-      return both.past;
-    }
-
-    private void addPatchesToPast(String field, Stamps stamps, Item present) {
-      for (String name : patchedIn(field, stamps)) {
-        stamps.past.add(new Past.Value(stamps.of(name, attributes()), name, present), true);
-      }
-    }
-
-    private void dropNeedlessPast(Stamps stamps) {
-      stamps.past.dropIf(
-          value ->
-              value.version() < stamps.ofEveryField()
-                  || patchedIn(Past.fieldOf(value.name()), stamps).isEmpty());
-    }
-
-    /** The names in a field that are newer than the last put or delete, and can be filtered. */
-    private List<String> patchedIn(String field, Stamps stamps) {
-      return stamps.notOlderThan(stamps.ofEveryField()).stream()
-          .filter(name -> stamps.of(name, attributes()) > stamps.ofEveryField())
-          .filter(name -> Past.fieldOf(name).equals(field) && canBeFiltered(name))
-          .toList();
-    }
-
-    private boolean canBeFiltered(String name) {
-      return schemaAt(seq)
-          .field(attributes().parentOf(name).orElse(name))
-          .map(Field::type)
-          .filter(
-              List.of(FieldType.KEYWORD, FieldType.ATTRIBUTES, FieldType.INTEGER, FieldType.BOOLEAN)
-                  ::contains)
-          .isPresent();
+    private PastKeeper past() {
+      return new PastKeeper(attributes(), filters);
     }
 
     private boolean keepsPast() {
@@ -713,8 +588,10 @@ public final class Oracle {
         Stamps stamps = stampsById.getOrDefault(id, new Stamps());
         if (isNewer) {
           stamps.past =
-              keepsPast() && !existed ? pastAfterRestore(line, isFirstNewer, holder) : new Past();
-          dropNeedlessPast(stamps);
+              keepsPast() && !existed
+                  ? past().afterRestore(line, isFirstNewer, holder)
+                  : new Past();
+          past().dropNeedless(stamps);
           stamps.past.trim(stamps.ofEveryField(), filters::newestOn);
           stamps.allKeptOutBy = List.of();
         }
