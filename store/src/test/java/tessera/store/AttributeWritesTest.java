@@ -212,9 +212,11 @@ class AttributeWritesTest {
   @ParameterizedTest
   @ValueSource(strings = {"'XL'", "null", "9"})
   void aHeldValueOfSuchAMemberIsStillThatAfterAnExport(String value) {
-    String patch = "{'patch':{'id':'own','specs.size':%s},'misfits':['specs.size'],'version':3}";
     String put = "{'put':{'id':'%s','specs':{'size':'L'}},'version':1}";
-    String line = patch.formatted(value).replace('\'', '"');
+    String line =
+        "{'patch':{'id':'own','specs.size':%s},'misfits':['specs.size'],'version':3}"
+            .formatted(value)
+            .replace('\'', '"');
     var sent = Batch.parse(line.getBytes(UTF_8), null, SCHEMA).lines.getFirst().operation();
     String exported = FieldVersions.NONE.holdingAlso((Operation.Patch) sent, SCHEMA).toJson(true);
 

@@ -95,6 +95,21 @@ public final class FieldHistory {
         .toList();
   }
 
+  /**
+   * Whether a patch surely leaves some fields as they are, as one that repeats its product does.
+   */
+  public static boolean onlyRepeats(
+      Operation.Patch patch, Set<String> fields, Listing listing, Schema schema) {
+    List<StoredMember> own = MemberCursor.decode(listing.stored());
+    for (StoredMember member : MemberCursor.decode(patch.changes())) {
+      if (fields.contains(ExactValue.fieldOf(member.nameIn(schema)))
+          && (member.tag() == StoredMember.NAMED || !own.contains(member))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Those of a field, oldest first. */
   public List<Setting> settingsOf(Field field, Schema schema) {
     List<Setting> settings = new ArrayList<>(0);

@@ -7,6 +7,7 @@ import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.text.UnicodeSet.SpanCondition;
 import com.ibm.icu.util.ULocale;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -51,11 +52,11 @@ public final class TypedWords {
   private static final char SPACE_IN_NUMBER = '\u00A0';
   private static final Pattern ANY_SPACE = Pattern.compile("[ " + SPACE_IN_NUMBER + "]");
   private static final Pattern SPACES =
-      Pattern.compile("(?U)(?<=\\d)([\\u00A0\\u2009\\u202F])(?=\\d)|\\s{2,}|[\\s&&[^ ]]");
+      Pattern.compile("(?U)(?=\\s)(?:(?<=\\d)([\\u00A0\\u2009\\u202F])(?=\\d)|\\s{2,}|[^ ])");
 
   /** What goes on with a number after a space is no number of its own: 1 1/2, 10 ½, 2 000. */
   private static final Pattern BEFORE_REST_OF_NUMBER =
-      Pattern.compile("(?<=\\d) (?:[-&] )?(?=\\d++[/⁄]\\d|[¼-¾⅐-⅞]|0\\d\\d(?!\\d))");
+      Pattern.compile(" (?<=\\d )(?:[-&] )?(?=\\d++[/⁄]\\d|[¼-¾⅐-⅞]|0\\d\\d(?!\\d))");
 
   /** A word of letters, or the last of some that are hyphenated. */
   private static final Pattern NOUN =
@@ -100,6 +101,27 @@ public final class TypedWords {
       BytesRef html = new BytesRef(Analysis.wellFormed(text));
       shown = OtherReadings.withoutTags(OF_HTML.shown(html).utf8ToString());
     }
+    String folded =
+        Folding.isAscii(shown) && language != Language.TURKISH
+            ? shown.toLowerCase(Locale.ROOT)
+            : fold(shown);
+    String spaced =
+        hasOnlyPlainSpaces(folded)
+            ? folded
+            : SPACES
+                .matcher(folded)
+                .replaceAll(
+                    space -> space.group(1) == null ? " " : String.valueOf(SPACE_IN_NUMBER));
+    return BEFORE_REST_OF_NUMBER
+        .matcher(spaced)
+        .replaceAll(gap -> gap.group().replace(' ', SPACE_IN_NUMBER));
+  }
+
+  private static boolean hasOnlyPlainSpaces(String text) {
+    return !text.contains("  ") && text.chars().allMatch(c -> c >= ' ' && c < 0x80);
+  }
+
+  private String fold(String shown) {
     StringBuilder narrow = new StringBuilder(shown.length());
     shown.codePoints().forEach(c -> appendUsualForm(c, narrow));
     String composed = NFC.normalize(PILED_MARKS.matcher(narrow).replaceAll("$1"));
@@ -107,13 +129,7 @@ public final class TypedWords {
     int options = language == Language.TURKISH ? UCharacter.FOLD_CASE_EXCLUDE_SPECIAL_I : 0;
     StringBuilder folded = new StringBuilder(composed.length());
     composed.codePoints().forEach(c -> folded.appendCodePoint(UCharacter.foldCase(c, options)));
-    String spaced =
-        SPACES
-            .matcher(folded)
-            .replaceAll(space -> space.group(1) == null ? " " : String.valueOf(SPACE_IN_NUMBER));
-    return BEFORE_REST_OF_NUMBER
-        .matcher(spaced)
-        .replaceAll(gap -> gap.group().replace(' ', SPACE_IN_NUMBER));
+    return folded.toString();
   }
 
   private static void appendUsualForm(int c, StringBuilder into) {

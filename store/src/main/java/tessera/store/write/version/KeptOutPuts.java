@@ -4,6 +4,7 @@ import static tessera.store.write.version.VersionTable.NOT_DELETED;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.index.listing.FieldHistory;
@@ -91,11 +92,15 @@ final class KeptOutPuts {
       Supplier<Listing> listing,
       Entry before,
       Entry after) {
-    if (after.history().since().keySet().stream()
-        .allMatch(field -> filters.newestOn(field) <= late.version())) {
+    Set<String> watched = after.history().since().keySet();
+    watched.removeIf(field -> filters.newestOn(field) <= late.version());
+    if (watched.isEmpty()) {
       return Optional.empty();
     }
     Listing old = listing.get();
+    if (late.equals(applied) && FieldHistory.onlyRepeats(late, watched, old, schema)) {
+      return Optional.empty();
+    }
     Operation.Put put = putOf(applied == null ? old : old.patched(applied), late, after);
     List<Long> selecting = select(put, old, after);
     if (selecting.isEmpty()) {
