@@ -117,8 +117,7 @@ class KeptOutPutsTest {
     rig.raiseFloor(floor);
     rig.rest();
 
-    save(patch(exists ? "new" : "draft", 95));
-
+    assertThat(write(patch("new", 95))).isInstanceOf(exists ? Saved.class : Refused.class);
     assertThat(ids()).hasSize(exists ? 1 : 0);
   }
 

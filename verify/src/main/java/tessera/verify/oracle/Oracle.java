@@ -441,6 +441,11 @@ public final class Oracle {
             stays && line.verb.equals("put") && version < Math.min(floor, filters.newestEver);
         return stays;
       } else if (old == null) {
+        isRefused |=
+            line.mayBeHeld()
+                && before.ofEveryField() < version
+                && version < before.keptOutBy
+                && before.keptOutBy < floor;
         return (line.mayBeHeld()
                 && before.precedesFilter(version)
                 && mayComeBack(before, before.held)

@@ -142,6 +142,15 @@ final class KeptOutPuts {
             || entry.history().keptOutBy().stream().anyMatch(it -> patch.version() < it));
   }
 
+  /** Whether it comes there too, but the floor has passed that filter. */
+  boolean isTooLate(Entry entry, Operation patch) {
+    KeptOutPut kept = entry.versions().keptOut();
+    return kept != null
+        && kept.version() < floor
+        && patch.version() < kept.version()
+        && entry.versions().admits(patch.stamp(), false);
+  }
+
   /**
    * Whether the filters that keep an entry's put out are all still known. After {@code forget}, or
    * the floor, nothing tells whether a patch takes the put out of them, so it stays out for good.

@@ -423,6 +423,9 @@ public final class Versioning {
     private @Nullable Operation holdPatch(
         Batch.Line line, Operation.@Nullable Patch admitted, Entry now) {
       Operation.Patch sent = (Operation.Patch) line.operationWithId();
+      if (keptOut.isTooLate(now, sent)) {
+        throw belowFloor(line, sent.version());
+      }
       Optional<Entry> noted = keptOut.noting(sent, admitted, now, null);
       if (admitted != null) {
         FieldVersions next = now.versions().holdingAlso(admitted, schema);
