@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.engine.Engine;
 import tessera.bench.engine.Engine.Ack;
@@ -53,7 +54,12 @@ final class Sample {
   private static final Duration TIME_FOR_MORE_READS = Duration.ofSeconds(90);
 
   /** A longer page would be a heavy search. */
-  private static final int MAX_OTHERS = 200;
+  private static final int OTHERS_ON_A_PAGE = 200;
+
+  /**
+   * Of reference's answers at 4M listings, 6.5% need more than one page, and 0.9% more than ten.
+   */
+  private static final int MAX_PAGES_OF_OTHERS = 10;
 
   private static final int BATCHES_PREPARED_AT_ONCE = 4_096;
 
@@ -67,7 +73,7 @@ final class Sample {
       Query query,
       Answer answer,
       Optional<CompletableFuture<Answer>> listingsOfHits,
-      List<CompletableFuture<Answer>> others) {}
+      List<CompletableFuture<Optional<List<JsonNode>>>> others) {}
 
   /** The watched listings that an export gave, before it ended or was left. */
   record Export(String request, long snapshot, List<String> listings, boolean whole) {}
@@ -372,13 +378,12 @@ final class Sample {
   /** The same search of an oracle with all its matches, if those that are not watched are known. */
   private Optional<SampledSearch> withOthers(SampledSearch search, Read read) {
     Map<String, JsonNode> matches = new HashMap<>();
-    for (Answer others : read.others.stream().map(CompletableFuture::join).toList()) {
-      JsonNode hits =
-          others.served() ? others.body().get().path("hits") : MissingNode.getInstance();
-      if (!hits.isArray() || hits.size() == MAX_OTHERS) {
+    for (var others : read.others) {
+      Optional<List<JsonNode>> hits = others.join();
+      if (hits.isEmpty()) {
         return Optional.empty();
       }
-      hits.valueStream()
+      hits.get().stream()
           .filter(hit -> !isWatched(hit))
           .forEach(hit -> matches.put(hit.path("id").asString(), hit));
     }
@@ -391,7 +396,7 @@ final class Sample {
   }
 
   /** Asks for the listings that may match by a split or a join, while their snapshot is kept. */
-  private List<CompletableFuture<Answer>> others(Query query, Answer answer) {
+  private List<CompletableFuture<Optional<List<JsonNode>>>> others(Query query, Answer answer) {
     if (!answer.served() || !engine.hasSnapshots() || query.isGet() || query.isGets()) {
       return List.of();
     }
@@ -402,11 +407,32 @@ final class Sample {
                 q ->
                     Json.object()
                         .put("q", q)
-                        .put("limit", MAX_OTHERS)
+                        .put("limit", OTHERS_ON_A_PAGE)
                         .put("count_up_to", 0)
                         .put("at", snapshot))
-            .map(body -> engine.read(anyReader(), new Query("search", body.toString())))
+            .map(body -> hitsOf(body, MAX_PAGES_OF_OTHERS))
             .toList();
+  }
+
+  /** All of a search's hits, unless it is refused or has more than so many pages. */
+  private CompletableFuture<Optional<List<JsonNode>>> hitsOf(ObjectNode search, int pages) {
+    return engine
+        .read(anyReader(), new Query("search", search.toString()))
+        .thenCompose(
+            answer -> {
+              JsonNode page = answer.served() ? answer.body().get() : MissingNode.getInstance();
+              List<JsonNode> hits = page.path("hits").valueStream().toList();
+              boolean isLast = hits.size() < OTHERS_ON_A_PAGE;
+              if (isLast || pages == 1) {
+                return CompletableFuture.completedFuture(
+                    Optional.of(hits).filter(_ -> isLast && answer.served()));
+              }
+              ObjectNode next = search.deepCopy().without("at").set("after", page.path("next"));
+              return hitsOf(next, pages - 1)
+                  .thenApply(
+                      rest ->
+                          rest.map(more -> Stream.concat(hits.stream(), more.stream()).toList()));
+            });
   }
 
   private Oracle oracleOf(Iterable<? extends JsonNode> listings, long snapshot) {

@@ -1,10 +1,12 @@
 package tessera.bench.measure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tessera.bench.engine.Engine;
@@ -16,6 +18,8 @@ import tessera.bench.engine.Scan;
 import tessera.bench.engine.Update;
 import tessera.index.schema.Schema;
 import tessera.verify.oracle.Json;
+import tessera.verify.oracle.Oracle;
+import tools.jackson.databind.node.ObjectNode;
 
 class SampleTest {
   private static final Query BROWSE =
@@ -61,10 +65,30 @@ class SampleTest {
     assertThat(sample.fault(BROWSE, answer(0, 10))).isPresent();
   }
 
+  /** Only a watched category has the word, but any listing may have its halves. */
+  @Test
+  void anAnswerWithSeveralPagesOfOtherMatchesIsCheckedInFull() {
+    var all = new Oracle(Schema.listings());
+    for (int i = 0; i < 450; i++) {
+      all.apply(
+          Update.put("{\"id\":%d,\"title\":\"nola moda\"}".formatted(i)).line().getBytes(UTF_8));
+    }
+    var engine = new Unanswering(true, acks, all);
+    var scenario = new ReferenceScenario(Mix.REFERENCE, 1, 100);
+    var sample = new Sample(engine, Schema.listings(), scenario, List.of());
+    var query = new Query("keywords", "{\"q\":\"nolamoda\"}");
+    Answer answer = engine.read(engine.primary(), query).join();
+
+    assertThat(sample.covers(query)).isTrue();
+    assertThat(answer.body().get().at("/total/value").intValue()).isEqualTo(450);
+    assertThat(sample.fault(query, answer)).isEmpty();
+    assertThat(sample.checkedInPart()).isZero();
+  }
+
   private Sample twoOverlappingPuts(boolean snapshots, long firstSeq, long secondSeq) {
     var sample =
         new Sample(
-            new Unanswering(snapshots, acks),
+            new Unanswering(snapshots, acks, new Oracle(Schema.listings())),
             Schema.listings(),
             new ReferenceScenario(Mix.REFERENCE, 1, 100),
             List.of());
@@ -86,8 +110,8 @@ class SampleTest {
     return new Answer(true, () -> Json.parse(body));
   }
 
-  /** Leaves it to the test to answer writes. */
-  private record Unanswering(boolean hasSnapshots, List<CompletableFuture<Ack>> acks)
+  /** Leaves it to the test to answer writes. Searches find the listings of an oracle. */
+  private record Unanswering(boolean hasSnapshots, List<CompletableFuture<Ack>> acks, Oracle all)
       implements Engine {
     @Override
     public CompletableFuture<Ack> write(List<Update> updates, String idempotencyKey) {
@@ -97,7 +121,7 @@ class SampleTest {
 
     @Override
     public Server primary() {
-      throw new UnsupportedOperationException();
+      return new Server("", OptionalLong.empty());
     }
 
     @Override
@@ -112,7 +136,15 @@ class SampleTest {
 
     @Override
     public CompletableFuture<Answer> read(Server server, Query query) {
-      throw new UnsupportedOperationException();
+      ObjectNode request = Json.parse(query.argument()).asObject();
+      int offset = request.path("after").asInt(0);
+      request.remove(List.of("at", "after"));
+      ObjectNode page =
+          query.isGets()
+              ? all.gets(all.seq(), request)
+              : all.search(all.seq(), request.put("offset", offset), null).answer();
+      page.put("snapshot", 0).put("next", offset + page.path("hits").size());
+      return CompletableFuture.completedFuture(new Answer(true, () -> page));
     }
 
     @Override
