@@ -9,6 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
+import tessera.store.changes.ChangeHistory;
 import tessera.store.id.Token;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -55,7 +56,11 @@ record ExportToken(Token snapshot, String selection) {
         || (member.isString() && member.stringValue().isEmpty());
   }
 
-  void requireSelection(String wanted) {
+  /** No token from before the sixth log has a selection, so such a one is only too old. */
+  void requireSelection(String wanted, ChangeHistory history) {
+    if (selection.isEmpty() && !wanted.isEmpty()) {
+      history.requireKnownSince(snapshot.seq());
+    }
     if (!selection.equals(wanted)) {
       throw INVALID_REQUEST.because(
           "since: must be the token of an export with the same filter, exclude, scope and fields;"

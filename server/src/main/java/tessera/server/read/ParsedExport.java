@@ -74,7 +74,7 @@ record ParsedExport(
         throw Formats.needsThisRelease("since");
       }
       requireFitForChanges(request, extras);
-      extras.since.requireSelection(selection);
+      extras.since.requireSelection(selection, read.changes());
       narrowing = "since " + extras.since.snapshot().seq();
     }
     long meaning = request.meaningIn(read.index(), narrowing);

@@ -45,6 +45,13 @@ public record ChangeHistory(List<IdRun> runs, long knownAfterSeq, GroupId share)
     return with(other.runs.stream()).forgetting(Math.max(knownAfterSeq, other.knownAfterSeq));
   }
 
+  /** Throws {@code snapshot_expired} unless it has all the changes after a seq. */
+  public void requireKnownSince(long seq) {
+    if (seq < knownAfterSeq) {
+      throw ChangeScan.unknown("only the changes after seq " + knownAfterSeq + " are all known");
+    }
+  }
+
   boolean isOwn(BytesRef id) {
     return !share.isPartitioned()
         || Partitioner.partitionOf(id, share.partitions()) == share.partition();

@@ -65,9 +65,7 @@ public final class ChangeScan {
     if (config.keptChangesBytes() == 0) {
       throw unknown("this cluster keeps no changes; set keep_changes_bytes");
     }
-    if (sinceSeq < history.knownAfterSeq()) {
-      throw unknown("only the changes after seq " + history.knownAfterSeq() + " are all known");
-    }
+    history.requireKnownSince(sinceSeq);
     if (filter != null && sinceSeq < config.schemaSince()) {
       throw unknown("the schema has changed, so the filter may select other listings");
     }
@@ -126,7 +124,7 @@ public final class ChangeScan {
     return json.toBytesRef();
   }
 
-  private static RuntimeException unknown(String why) {
+  static RuntimeException unknown(String why) {
     return SNAPSHOT_EXPIRED.because("since: " + why + ". Start again from a whole export");
   }
 }
