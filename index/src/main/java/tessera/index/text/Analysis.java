@@ -114,6 +114,11 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
     return version >= SIXTH_VERSION;
   }
 
+  /** Whether it has the {@link NounRoots} of version 7, and its codes of one piece with a point. */
+  boolean hasSeventhRules() {
+    return version >= SEVENTH_VERSION;
+  }
+
   /** Whether it has the {@link WholeMeasures} of version 6. */
   boolean hasWholeMeasures() {
     return version > 5;
@@ -422,7 +427,7 @@ public record Analysis(int version, List<Language> languages, boolean hasTextOfN
           });
       if (hasSixthRules()) {
         if (mayBeCodes) {
-          GroupedCodes.index(folded, pieces, wordLimit, extra);
+          GroupedCodes.index(folded, pieces, hasSeventhRules(), wordLimit, extra);
         }
       }
     } else if (isExtended()) {

@@ -6,13 +6,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.index.text.TextPiece.Kind;
 
 /**
  * Long codes that are printed in groups, such as "978-1-23456-789-7" and "04E 121 113 F". From
  * analysis 6 on, both a listing and a query have each as one word too, so that their groups need
- * not agree. Nothing says where a code starts among other numbers, so every run of groups counts.
+ * not agree. Groups with only points between them, as in "803.607.04", are one piece. Nothing says
+ * where a code starts among other numbers, so every run of groups counts.
  */
 final class GroupedCodes {
   /** Fewer are as often two measures side by side. */
@@ -24,6 +26,10 @@ final class GroupedCodes {
 
   /** A longer query is no search for one part. */
   private static final int MAX_QUERY_PIECES = 32;
+
+  /** These are numbers: "1.234.567", and a price such as "123456.78". */
+  private static final Pattern NUMBER =
+      Pattern.compile("(?:[1-9]\\d{0,2}(?:\\.\\d{3})+|[^.]*\\.\\d\\d?)\\D*");
 
   /** A range of pieces as one word. */
   record Code(int from, int to, String word, int digits) {
@@ -48,8 +54,15 @@ final class GroupedCodes {
 
   private GroupedCodes() {}
 
+  /**
+   * @param ofOnePiece whether those count that have only points between their groups
+   */
   static void index(
-      TextPassage folded, List<TextPiece> pieces, WordLimit limit, Consumer<String> words) {
+      TextPassage folded,
+      List<TextPiece> pieces,
+      boolean ofOnePiece,
+      WordLimit limit,
+      Consumer<String> words) {
     if (Ascii.countDigits(folded.text) < MIN_DIGITS) {
       return;
     }
@@ -58,7 +71,7 @@ final class GroupedCodes {
         MIN_DIGITS,
         limit::lasts,
         code -> {
-          if (code.isIndexed()) {
+          if (code.isIndexed() && (ofOnePiece || code.to > code.from + 1)) {
             folded.point(pieces.get(code.from).start(), pieces.get(code.to - 1).end());
             words.accept(Plurals.fold(code.word));
           }
@@ -108,11 +121,14 @@ final class GroupedCodes {
 
   private static void forEach(
       List<TextPiece> pieces, int leastDigits, BooleanSupplier goesOn, Consumer<Code> codes) {
-    for (int from = 0; from < pieces.size() - 1 && goesOn.getAsBoolean(); from++) {
+    for (int from = 0; from < pieces.size() && goesOn.getAsBoolean(); from++) {
       if (digitsOfRun(pieces, from) < leastDigits) {
         continue;
       }
       String word = groupOf(pieces.get(from));
+      if (isPointed(pieces.get(from), word)) {
+        codes.accept(new Code(from, from + 1, word, Ascii.countDigits(word)));
+      }
       int end = word.isEmpty() ? from : Math.min(pieces.size(), from + MAX_GROUPS);
       for (int next = from + 1;
           next < end && goOn(pieces.get(next - 1), pieces.get(next));
@@ -128,6 +144,15 @@ final class GroupedCodes {
         }
       }
     }
+  }
+
+  /** Whether a piece is a code by itself, given its letters and digits. */
+  private static boolean isPointed(TextPiece piece, String word) {
+    return word.length() > MIN_DIGITS
+        && word.length() <= MAX_CHARS
+        && piece.text().indexOf('.') > 0
+        && Ascii.countDigits(word) >= MIN_DIGITS
+        && !NUMBER.matcher(piece.text()).matches();
   }
 
   /** No code that starts at a piece has more. This rules most pieces out. */

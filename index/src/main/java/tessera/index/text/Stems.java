@@ -153,8 +153,8 @@ final class Stems {
   }
 
   /**
-   * The further stems of analysis 6, where a stemmer cuts into a bare noun, or leaves its other
-   * forms spelt unlike it.
+   * The further stems of analyses 6 and 7, where a stemmer cuts into a bare noun, or leaves its
+   * other forms spelt unlike it.
    */
   private static void addRoots(
       String word, Language language, Analysis analysis, Consumer<String> stems) {
@@ -173,7 +173,11 @@ final class Stems {
           language.stem(plural.group(1) + last, (_, stem) -> stems.accept(stem));
         }
       }
-      default -> {}
+      default -> {
+        if (analysis.hasSeventhRules()) {
+          NounRoots.of(word, language, root -> stems.accept(mark + root));
+        }
+      }
     }
   }
 

@@ -42,6 +42,7 @@ class SpellingTest {
     check(3, row);
     check(5, row);
     check(6, row);
+    check(7, row);
   }
 
   @ParameterizedTest
@@ -50,12 +51,34 @@ class SpellingTest {
     check(3, row);
     check(5, row);
     check(6, row);
+    check(7, row);
   }
 
   @ParameterizedTest
   @CsvFileSource(resources = "spellings-6.txt", delimiter = '|', quoteCharacter = '`')
   void andMoreByThoseOfAnalysis6(ArgumentsAccessor row) {
     check(6, row);
+    check(7, row);
+  }
+
+  /** The words are a model's. Each finds the other, unless a ! parts them. */
+  @ParameterizedTest
+  @CsvFileSource(resources = "pairs-7.txt", delimiter = '|', quoteCharacter = '`')
+  void andPairsByThoseOfAnalysis7(String language, String pairs) {
+    Schema schema = schema(7, language.equals("none") ? null : language);
+    for (String pair : pairs.split(" ", -1)) {
+      List<String> both = List.of(pair.split("[/!]", -1));
+      for (String word : both) {
+        assertThat(search(schema, both, word, "")).as(pair).hasSize(pair.contains("!") ? 1 : 2);
+      }
+    }
+  }
+
+  @Test
+  void analysis6KeepsItsStoredWordsAndFindsACodeThatIsTypedWithPoints() {
+    assertThat(search(schema(6, "pl"), List.of("zapach"), "zapachy", "")).isEmpty();
+    assertThat(search(schema(6, null), List.of("1234.5678"), "12345678", "")).isEmpty();
+    assertThat(search(schema(6, null), List.of("80360704"), "803.607.04", "")).hasSize(1);
   }
 
   @ParameterizedTest
