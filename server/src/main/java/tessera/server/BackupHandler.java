@@ -83,6 +83,9 @@ final class BackupHandler {
             .put("listings", contents.listings())
             .put("epoch", contents.image().at().epoch().value())
             .put("position", contents.image().at().position().value());
+    if (contents.logFormat() != null) {
+      json.put("log_format", contents.logFormat());
+    }
     Backup.BestEffort bestEffort = contents.bestEffort();
     if (bestEffort != null) {
       json.put("best_effort", true).put("first_torn_seq", bestEffort.firstTornSeq());

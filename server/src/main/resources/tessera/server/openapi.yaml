@@ -1995,6 +1995,7 @@ components:
         token: {$ref: "#/components/schemas/Token"}
         listings: {type: integer, format: int64}
         digests: {type: boolean, description: "The node takes `digest`."}
+        log_format: {type: integer, description: The format of the log that the files are from.}
         best_effort: {type: boolean}
         first_torn_seq: {type: integer, format: int64, description: "With `best_effort`: some partition lacks the batches from this seq on. It is 0 if none does."}
         silent:

@@ -53,10 +53,10 @@ public record BackupDescription(
   /** Adds folders, the run and best-effort backups. */
   static final int THIRD_FORMAT = 3;
 
-  /** The newest that 0.6.0 reads. */
+  /** Has files of log format 6. */
   static final int FOURTH_FORMAT = 4;
 
-  /** The newest that is read. What 0.7.0 adds to a description takes this one. */
+  /** Has files of log format 7, and is the newest that is read. */
   static final int FORMAT = 5;
 
   /** What the name of every folder begins with. */

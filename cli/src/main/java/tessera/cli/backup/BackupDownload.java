@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import tessera.client.Reply;
 import tessera.store.checkpoint.GroupImages;
+import tessera.store.config.Formats;
 import tessera.store.id.GroupId;
 import tessera.store.id.Token;
 import tools.jackson.databind.JsonNode;
@@ -159,17 +160,22 @@ public final class BackupDownload implements AutoCloseable {
   }
 
   private static BackupDescription describe(ObjectNode started) {
-    var firstFile = GroupImages.Name.parse(started.at("/files/0/name").asString(""));
-    started.put(
-        "format",
-        started.path("ancestors").isEmpty() && firstFile.partition() == GroupId.NO_PARTITION
-            ? BackupDescription.FIRST_FORMAT
-            : BackupDescription.SECOND_FORMAT);
-    if (started.has("best_effort")) {
-      started.put("format", BackupDescription.THIRD_FORMAT);
-    }
+    started.put("format", formatOf(started));
     started.put("taken", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
     return BackupDescription.of(started);
+  }
+
+  private static int formatOf(ObjectNode started) {
+    int log = started.path("log_format").asInt(0);
+    var firstFile = GroupImages.Name.parse(started.at("/files/0/name").asString(""));
+    if (log >= Formats.SIXTH_LOG) {
+      return log == Formats.SIXTH_LOG ? BackupDescription.FOURTH_FORMAT : BackupDescription.FORMAT;
+    } else if (started.has("best_effort")) {
+      return BackupDescription.THIRD_FORMAT;
+    }
+    return started.path("ancestors").isEmpty() && firstFile.partition() == GroupId.NO_PARTITION
+        ? BackupDescription.FIRST_FORMAT
+        : BackupDescription.SECOND_FORMAT;
   }
 
   /** A backup that came before the newest would be neither restored by default, nor kept. */

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -213,9 +214,21 @@ public record BackupRepository(BackupStorage storage) {
 
   /** Takes one that could not be read. */
   String faultOfDescription(String name) {
-    return storage.failedToSend(name)
-        ? faultOfFiles(List.of(name))
+    if (storage.failedToSend(name)) {
+      return faultOfFiles(List.of(name));
+    }
+    int format = statedFormatOf(name);
+    return format > BackupDescription.FORMAT
+        ? "of backup format %d, which takes a newer release to read".formatted(format)
         : "damaged, or describes no backup";
+  }
+
+  private int statedFormatOf(String name) {
+    try (InputStream in = storage.open(name)) {
+      return JSON.readTree(in.readAllBytes()).path("format").asInt(0);
+    } catch (IOException | JacksonException unreadable) {
+      return 0;
+    }
   }
 
   /** Takes some that are not sound. A store answers alike while it is down, and after a loss. */

@@ -55,6 +55,25 @@ class BackupDownloadTest {
     assertThat(repository().find(null).bestEffort()).isEqualTo(comesFirst);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 1", "6, 4", "7, 5"})
+  void aBackupStatesTheFormatThatItsFilesNeed(int logFormat, int format) throws IOException {
+    source.logFormat = logFormat;
+
+    assertThat(take(1, 10, 5, "kettle", ALL).format()).isEqualTo(format);
+  }
+
+  @Test
+  void aNewerFormatIsNotCalledDamage() throws IOException {
+    take(1, 10, 5, "kettle", ALL);
+    Path description = directory.resolve("backup-5.json");
+    Files.writeString(description, Files.readString(description).replaceFirst(": 1,", ": 6,"));
+
+    assertThatIOException()
+        .isThrownBy(() -> repository().find(null))
+        .withMessageContaining("of backup format 6, which takes a newer release");
+  }
+
   @Test
   void aClusterThatIsBehindTheDirectoryIsRefused() throws IOException {
     BackupDescription ofARestore =

@@ -23,6 +23,7 @@ final class FakeNode {
   boolean hasRot;
   boolean isBestEffort;
   long clusterId = 7;
+  int logFormat = 5;
   List<BackupDescription.Inherited> ancestors = List.of();
   String givenUp = "[]";
   String epochs = "[]";
@@ -41,6 +42,7 @@ final class FakeNode {
             .put("snapshot", seq)
             .put("token", new Token(clusterId, new Epoch(epoch), seq).encode())
             .put("listings", 1)
+            .put("log_format", logFormat)
             .put("epoch", epoch)
             .put("position", position);
     started.set("ancestors", BackupRepository.JSON.valueToTree(ancestors));

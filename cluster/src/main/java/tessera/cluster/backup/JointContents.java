@@ -42,7 +42,8 @@ record JointContents(List<Contents> groups) {
         new GroupImages(groups.getFirst().image(), partitionImages()).joined(),
         own == null
             ? null
-            : new BestEffort(own.rounds(), own.schemas(), alignment().firstTornSeq()));
+            : new BestEffort(own.rounds(), own.schemas(), alignment().firstTornSeq()),
+        furthest.logFormat());
   }
 
   /** Their keys are copies, which are taken only if the primary's group lacks some. */

@@ -27,14 +27,19 @@ public final class Backup {
   private final Map<String, Extent> files = new LinkedHashMap<>();
   private final FileLease lease;
 
-  /** What a backup holds. */
+  /**
+   * What a backup holds.
+   *
+   * @param logFormat that of its files, unless a node of 0.6.0 holds them
+   */
   public record Contents(
       Token snapshot,
       long round,
       EpochHistory history,
       long listings,
       Image image,
-      @Nullable BestEffort bestEffort) {}
+      @Nullable BestEffort bestEffort,
+      @Nullable Integer logFormat) {}
 
   /**
    * What a backup adds that has whole logs, and not one committed state.
@@ -63,7 +68,8 @@ public final class Backup {
             manifest.history(),
             manifest.listings(),
             image,
-            bestEffort);
+            bestEffort,
+            manifest.config().formats().log());
     manifest.parts().forEach(stored -> files.put(stored.id().name(), stored.extent()));
     files.put(image.checkpoint().name(), checkpoint);
     this.lease = new FileLease(files.values().stream().map(Extent::file).toList());
