@@ -5,12 +5,17 @@ import java.lang.foreign.MemorySegment;
 import java.util.function.LongConsumer;
 
 /** An arena that reports the size of all that is taken from it, {@link HugePages} included. */
-public record CountedArena(Arena inner, LongConsumer taken) implements Arena {
+public record CountedArena(Arena inner, LongConsumer taken) implements MeteredArena {
   @Override
   public MemorySegment allocate(long sizeBytes, long alignment) {
     MemorySegment memory = inner.allocate(sizeBytes, alignment);
     taken.accept(sizeBytes);
     return memory;
+  }
+
+  @Override
+  public void adopt(MemorySegment memory) {
+    taken.accept(memory.byteSize());
   }
 
   @Override

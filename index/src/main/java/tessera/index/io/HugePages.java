@@ -46,16 +46,20 @@ public final class HugePages {
     if (!IS_LINUX || sizeBytes < MIN_BYTES) {
       return arena.allocate(sizeBytes, Long.BYTES);
     }
-    if (arena instanceof CountedArena counted) {
-      counted.taken().accept(sizeBytes);
-    }
     if (sizeBytes < MIN_HUGE_BYTES) {
-      return Linux.POOL.allocate(sizeBytes, arena);
+      return adopted(Linux.POOL.allocate(sizeBytes, arena), arena);
     }
     MemorySegment mapped = Linux.map(sizeBytes + HUGE_PAGE_BYTES, arena);
     MemorySegment aligned = alignedIn(mapped, sizeBytes);
     Linux.advise(aligned, Linux.HUGE_PAGES);
-    return aligned;
+    return adopted(aligned, arena);
+  }
+
+  private static MemorySegment adopted(MemorySegment memory, Arena arena) {
+    if (arena instanceof MeteredArena metered) {
+      metered.adopt(memory);
+    }
+    return memory;
   }
 
   /**
@@ -71,17 +75,15 @@ public final class HugePages {
 
   static MemorySegment allocateGradually(long sizeBytes, Arena arena, Executor promoter) {
     long wholeBytes = Math.ceilDiv(sizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
-    if (arena instanceof CountedArena counted) {
-      counted.taken().accept(wholeBytes);
-    }
+
     MemorySegment mapped = Linux.map(wholeBytes + HUGE_PAGE_BYTES);
     Linux.advise(mapped, Linux.NO_HUGE_PAGES);
     MemorySegment aligned = alignedIn(mapped, wholeBytes);
     PagePromotion promotion = new PagePromotion(aligned);
     MemorySegment table =
-        aligned.reinterpret(sizeBytes, arena, _ -> promotion.cancelThen(() -> Linux.unmap(mapped)));
+        aligned.reinterpret(arena, _ -> promotion.cancelThen(() -> Linux.unmap(mapped)));
     promoter.execute(promotion);
-    return table;
+    return adopted(table, arena).asSlice(0, sizeBytes);
   }
 
   /**
@@ -132,6 +134,19 @@ public final class HugePages {
   /** The same, and says whether it now reads as zero. Locked memory stays as it is. */
   static boolean tryDiscard(MemorySegment piece) {
     return (int) Linux.call(Linux.MADVISE, piece, piece.byteSize(), Linux.NOT_NEEDED) == 0;
+  }
+
+  /** Zeroes any memory of the process's own, and gives back the whole pages in it. */
+  static void wipe(MemorySegment memory) {
+    long from =
+        IS_LINUX ? Math.min(memory.byteSize(), -memory.address() & (Linux.PAGE_BYTES - 1)) : 0;
+    long wholeBytes = IS_LINUX ? (memory.byteSize() - from) & -Linux.PAGE_BYTES : 0;
+    memory.asSlice(0, from).fill((byte) 0);
+    memory.asSlice(from + wholeBytes).fill((byte) 0);
+    MemorySegment pages = memory.asSlice(from, wholeBytes);
+    if (wholeBytes > 0 && !tryDiscard(pages)) {
+      pages.fill((byte) 0);
+    }
   }
 
   /** Linked on first use. */

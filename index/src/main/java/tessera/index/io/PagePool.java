@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Shares huge pages among allocations that are too small to have their own: young segments,
@@ -19,6 +20,8 @@ final class PagePool {
   static final long UNIT_BYTES = 16 << 10;
   private static final int PAGE_UNITS = (int) (HUGE_PAGE_BYTES / UNIT_BYTES);
   private static final int REGION_UNITS = 64 * PAGE_UNITS;
+
+  private static final MemorySegment ZEROS = MemorySegment.ofArray(new byte[(int) UNIT_BYTES]);
 
   private final Arena mappings;
   private final List<Region> regions = new ArrayList<>();
@@ -43,6 +46,11 @@ final class PagePool {
             .reinterpret(sizeBytes, arena, _ -> region.giveBack(first, first + units));
       }
     }
+  }
+
+  /** Of up to one unit. */
+  static boolean isZero(MemorySegment memory) {
+    return MemorySegment.mismatch(memory, 0, memory.byteSize(), ZEROS, 0, memory.byteSize()) < 0;
   }
 
   private synchronized Region region(int index) {
@@ -84,7 +92,11 @@ final class PagePool {
       taken.clear(from, to);
       boolean isUnused = taken.get(page, page + PAGE_UNITS).isEmpty();
       if (!isUnused || !HugePages.tryDiscard(slice(page, page + PAGE_UNITS))) {
-        slice(from, to).fill((byte) 0);
+        // Writing to a unit that has been wiped would take its memory again.
+        IntStream.range(from, to)
+            .mapToObj(unit -> slice(unit, unit + 1))
+            .filter(unit -> !isZero(unit))
+            .forEach(unit -> unit.fill((byte) 0));
       }
     }
 

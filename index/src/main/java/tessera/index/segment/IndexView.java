@@ -43,7 +43,7 @@ public record IndexView(
   public boolean isSearchedInMemory() {
     for (LiveSegment live : segments) {
       CheckedBytes bytes = live.segment().bytes();
-      if (!bytes.isLoaded() && bytes.paging().mayBeOnDisk()) {
+      if ((!bytes.isLoaded() && bytes.paging().mayBeOnDisk()) || live.patches().isSwappedOut()) {
         return false;
       }
     }

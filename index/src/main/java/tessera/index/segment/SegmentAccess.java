@@ -39,6 +39,7 @@ public final class SegmentAccess {
   }
 
   private SegmentAccess(List<LiveSegment> of, Predicate<CheckedBytes> readsCopy) {
+    of.forEach(live -> live.patches().require());
     visits = visitsOf(of);
     lastMark = visits.lastMark();
     segments = of.stream().map(live -> readerUnless(readsCopy, live)).toList();
@@ -73,6 +74,9 @@ public final class SegmentAccess {
 
   /** Begins a short time during which no copy that is loaded now is freed, in their whole store. */
   public static GracePeriods.Visit visit(List<LiveSegment> segments) {
+    for (LiveSegment live : segments) {
+      live.patches().require();
+    }
     return visitsOf(segments).begin();
   }
 

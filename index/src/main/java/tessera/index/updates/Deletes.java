@@ -2,7 +2,9 @@ package tessera.index.updates;
 
 import java.lang.foreign.Arena;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.OffHeapInts;
+import tessera.index.io.SwappableArena;
 
 /**
  * The deleted docs of one segment, in the order of their deletion, off the heap. A snapshot is a
@@ -14,6 +16,7 @@ import tessera.index.io.OffHeapInts;
  */
 public final class Deletes {
   private final int segmentSize;
+  private final @Nullable SwappableArena home;
   private final OffHeapInts journal;
 
   /** For each doc, the count just after its deletion, or 0. */
@@ -26,6 +29,7 @@ public final class Deletes {
 
   private Deletes(int segmentSize, Arena arena) {
     this.segmentSize = segmentSize;
+    home = SwappableArena.of(arena);
     journal = OffHeapInts.allocate(segmentSize, arena);
     stamps = OffHeapInts.allocateGradually(segmentSize, arena);
     stamped = new StampedBits(segmentSize, arena);
@@ -42,6 +46,7 @@ public final class Deletes {
 
   /** Deletes a doc that is not yet deleted. */
   public void add(int doc) {
+    require();
     if (stamped.newest(Objects.checkIndex(doc, segmentSize)) != 0) {
       throw new IllegalArgumentException("doc " + doc + " is already deleted");
     }
@@ -54,11 +59,13 @@ public final class Deletes {
 
   /** The doc that was deleted n-th, from 0. */
   public int get(int n) {
+    require();
     return journal.get(Objects.checkIndex(n, count));
   }
 
   /** Undoes the deletes after the first {@code count}, which no reader may be seeing. */
   public void truncate(int count) {
+    require();
     int before = this.count;
     Objects.checkFromToIndex(count, before, segmentSize);
     this.count = count;
@@ -70,17 +77,20 @@ public final class Deletes {
 
   /** Whether the doc is among the first {@code count} deletes. */
   public boolean contains(int doc, int count) {
+    require();
     return stamped.newest(doc) != 0 && isStamped(doc, count);
   }
 
   /** Removes from a batch the docs among the first {@code count} deletes. */
   public int removeFrom(int[] batch, int batchCount, int count) {
+    require();
     return count == 0 ? batchCount : stamped.keep(batch, batchCount, 0, count, exactly(count));
   }
 
   /** As {@link #removeFrom}, for docs given as in {@link StampedBits#and}. */
   public void removeFromWords(int firstWord, long[] docs, int wordCount, int count) {
     if (count > 0) {
+      require();
       stamped.and(firstWord, docs, wordCount, 0, count, exactly(count));
     }
   }
@@ -88,6 +98,13 @@ public final class Deletes {
   /** As {@link StampedBits#load}, for {@link #removeFrom}. */
   public int load(int[] batch, int batchCount) {
     return stamped.load(batch, batchCount);
+  }
+
+  /** See {@link SwappableArena#require}. */
+  private void require() {
+    if (home != null) {
+      home.require();
+    }
   }
 
   private StampedBits.Exact exactly(int count) {

@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.OffHeapInts;
 import tessera.index.io.PrefetchBatch;
+import tessera.index.io.SwappableArena;
 import tessera.index.listing.Overlay;
 
 /**
@@ -36,6 +37,7 @@ public final class Patches {
 
   private final int segmentSize;
   private final Arena arena;
+  private final @Nullable SwappableArena home;
   private final PatchJournal journal;
 
   /** The stamp of each doc's newest entry. Null until there is one. */
@@ -52,6 +54,7 @@ public final class Patches {
   private Patches(int segmentSize, Arena arena) {
     this.segmentSize = segmentSize;
     this.arena = arena;
+    home = SwappableArena.of(arena);
     journal = new PatchJournal(segmentSize, arena);
     recent =
         new int[Integer.highestOneBit(Math.clamp(segmentSize / DOCS_PER_RECENT, 1, MAX_RECENT))];
@@ -70,6 +73,20 @@ public final class Patches {
     return PatchJournal.bytesUpTo(seen);
   }
 
+  /**
+   * See {@link SwappableArena#require}. These methods and those of {@link Deletes} call it, so it
+   * is for a reader who has kept a {@link PatchedColumn} from an earlier use.
+   */
+  public void require() {
+    if (home != null) {
+      home.require();
+    }
+  }
+
+  public boolean isSwappedOut() {
+    return home != null && home.isSwappedOut();
+  }
+
   /** The stamp that sees every patch. */
   public int stamp() {
     return stamp;
@@ -77,6 +94,7 @@ public final class Patches {
 
   public void apply(PatchSet set) {
     if (!set.isEmpty()) {
+      require();
       fetchFor(set);
       set.forEach(this::write);
       stamp = journal.last();
@@ -110,6 +128,7 @@ public final class Patches {
 
   /** Null if no patch has set or removed a value of the field. */
   public @Nullable PatchedColumn column(int ordinal) {
+    require();
     @Nullable PatchedColumn[] all = columns;
     return ordinal < all.length ? all[ordinal] : null;
   }
@@ -146,6 +165,7 @@ public final class Patches {
 
   /** As {@link #forEachDoc}, for no more than so many entries. Returns the stamp reached. */
   public int forSomeDocs(int after, int seen, int maxEntries, IntConsumer visitor) {
+    require();
     int entry = after;
     for (int read = 0; entry < seen && read < maxEntries; read++) {
       entry = journal.next(entry);
@@ -160,6 +180,7 @@ public final class Patches {
 
   /** Lists the docs of a range that any patch has touched, and returns how many those are. */
   public int listPatched(int fromDoc, int toDoc, int[] docs) {
+    require();
     OffHeapInts all = heads;
     int count = 0;
     for (int doc = fromDoc; all != null && doc < toDoc; doc++) {
@@ -225,6 +246,7 @@ public final class Patches {
   }
 
   private int head(int doc) {
+    require();
     OffHeapInts all = heads;
     return all == null
         ? PatchJournal.NONE

@@ -1,8 +1,10 @@
 package tessera.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.cluster.Cluster.around;
 import static tessera.sim.cluster.Cluster.carrying;
@@ -13,7 +15,9 @@ import static tessera.sim.cluster.Cluster.sentTo;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -71,6 +75,37 @@ class PinsTest extends Scenario {
   void aScanOnThePrimaryKeepsItsSnapshotOnEveryNodeThroughMerges() {
     start(3, FOR_EVER, 0);
     assertKeptWhileScanned(p);
+  }
+
+  @Test
+  void snapshotsWhoseJournalsAreOnTheDiskAnswerAsTheyDid() {
+    start(5, FOR_EVER, 0);
+    while (r.loop().indexMemoryBytes() > 0) {
+      r.restart();
+    }
+    recover();
+    Map<Token, List<?>> seen = new LinkedHashMap<>();
+    try (Snapshot scan = cluster.read(r, after(saveBatch()))) {
+      seen.put(scan.token(), listingsOf(scan));
+      for (int round = 0; round < 40; round++) {
+        saveBatch();
+        try (Snapshot page = cluster.read(r, after(changeBatch(round + 1)))) {
+          seen.put(page.token(), listingsOf(page));
+        }
+        cluster.runFor(ofMillis(200));
+      }
+      assertThat(r.disk().list()).anyMatch(name -> name.startsWith("scratch-"));
+      assertThat(listingsOf(scan)).isEqualTo(seen.get(scan.token()));
+      seen.forEach(
+          (token, listings) -> {
+            try (Snapshot page = cluster.read(r, at(token))) {
+              assertThat(listingsOf(page)).as("an old snapshot").isEqualTo(listings);
+            }
+          });
+    }
+    writeFor(TWO_LEASES.multipliedBy(2));
+    cluster.runFor(TWO_LEASES);
+    assertThat(r.disk().list()).noneMatch(name -> name.startsWith("scratch-"));
   }
 
   @Test
@@ -742,6 +777,18 @@ class PinsTest extends Scenario {
         }
       }
     }
+  }
+
+  /** Patches most of what a {@link #saveBatch} has put, and deletes the rest. */
+  private Token changeBatch(int batch) {
+    String patch = "{\"patch\":{\"id\":\"batch%d-%d\",\"stock\":7}}\n";
+    String delete = "{\"delete\":{\"id\":\"batch%d-%d\"}}\n";
+    byte[] body =
+        IntStream.range(0, 100)
+            .mapToObj(i -> (i < 90 ? patch : delete).formatted(batch, i))
+            .collect(joining())
+            .getBytes(UTF_8);
+    return ((Saved) cluster.await(p.call(node -> node.write(body, null)))).token();
   }
 
   private void saveSingly(int listings) {

@@ -32,6 +32,8 @@ public final class DataDirectory {
   /** Begins the name of a spared file whose own name a new one has taken. */
   private static final String DISPLACED = "displaced-";
 
+  private static final String SCRATCH = "scratch-";
+
   private final Disk disk;
   private final long mostOpenFiles;
   private final Jobs jobs;
@@ -54,6 +56,8 @@ public final class DataDirectory {
     this.jobs = jobs;
     this.deleter = new FileDeleter(jobs);
     this.memoryBudget = new MemoryBudget(jobs.indexMemoryBytes());
+    // The room of an earlier process's scratch files may be wanted before the first sweep.
+    names().stream().filter(name -> name.startsWith(SCRATCH)).forEach(disk::delete);
     names().forEach(this::open);
     disk.list().stream()
         .filter(name -> name.startsWith(DISPLACED))
@@ -105,7 +109,7 @@ public final class DataDirectory {
 
   /** Creates a file that nothing will name, and which so lasts only while it is leased. */
   public DataFile createScratch() {
-    return create("scratch-" + ++scratchFiles);
+    return create(SCRATCH + ++scratchFiles);
   }
 
   /** Makes creations durable. Any thread. */
@@ -165,8 +169,10 @@ public final class DataDirectory {
     if (isClosing()) {
       return;
     }
-    List<DataFile> dead =
-        open.stream().filter(file -> !needed.contains(file) && !file.isLeased()).toList();
+    Set<DataFile> alive = new HashSet<>(needed);
+    open.stream().filter(DataFile::isLeased).forEach(alive::add);
+    alive.addAll(alive.stream().flatMap(file -> file.swap().stream()).toList());
+    List<DataFile> dead = open.stream().filter(file -> !alive.contains(file)).toList();
     dead.forEach(file -> file.swept = true);
     open.removeIf(DataFile::isSwept);
     List<DataFile> large = delete(dead);

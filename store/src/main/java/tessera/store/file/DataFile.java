@@ -2,6 +2,7 @@ package tessera.store.file;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -34,7 +35,8 @@ public final class DataFile {
   private volatile long failedWriteEnd;
   private final AtomicInteger repairMarkers = new AtomicInteger();
 
-  // These two belong to the loop.
+  // These three belong to the loop.
+  private @Nullable DataFile swap;
   int leases;
   boolean swept;
 
@@ -192,6 +194,16 @@ public final class DataFile {
       memory = new FileMemory(budget, file, arena(), newArena);
     }
     return memory;
+  }
+
+  /** Names the file to which its journals are about to be swapped out. */
+  public void swapTo(DataFile file) {
+    swap = file;
+  }
+
+  /** The file that has its journals, if they are swapped out. */
+  Optional<DataFile> swap() {
+    return Optional.ofNullable(swap).filter(_ -> memory().journals().isSwappedOut());
   }
 
   boolean hasMemory() {

@@ -210,18 +210,24 @@ public final class Maintenance implements ExpectedData {
     if (wanted || ++ticks % TICKS_PER_SWEEP == 0) {
       sweep();
     }
+    boolean isCheckpointed = kept.oldest().map(checkpointer::garbageBytes).orElse(1L) == 0;
     // The record that would free room may lie behind ones that need it, so replay makes its own.
-    if (wanted
-        && !leads.getAsBoolean()
-        && kept.oldest().map(checkpointer::garbageBytes).orElse(1L) == 0) {
+    if (wanted && !leads.getAsBoolean() && isCheckpointed) {
       dropOlderHalf();
     } else if (settled && crowding > 1 && kept.pinnedBytes() > 0) {
       LOG.warn("Giving up old snapshots, which keep too many files open; raise `ulimit -Hn`");
       dropOlderHalf();
+    } else if (residency.hasLostJournals()) {
+      LOG.warn("Giving up old snapshots, whose journals were damaged on the disk");
+      kept.revokeBefore(manifestLog.committed().position());
+    } else if (settled && residency.isOverdrawn() && isCheckpointed && kept.pinnedBytes() > 0) {
+      LOG.warn("Giving up old snapshots, whose journals fit neither in memory nor on the disk");
+      dropOlderHalf();
     }
     boolean urgent =
         wanted
-            || (settled && (context.space().isCramped() || crowding > CROWDED))
+            || (settled
+                && (context.space().isCramped() || crowding > CROWDED || residency.isOverdrawn()))
             || kept.oldest().filter(checkpointer::holdsMemory).isPresent();
     kept.oldest().ifPresent(oldest -> checkpointer.consider(oldest, kept.pinnedBytes(), urgent));
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.CheckedBytes;
 import tessera.index.io.DiskRead;
 import tessera.index.io.SegmentStorage;
+import tessera.index.io.SwappableArena;
 
 /**
  * The memory that the segments of one file take. Any thread.
@@ -23,7 +24,7 @@ public final class FileMemory {
   private final Arena arena;
   private final Supplier<Arena> newArena;
   private final MemoryAccount journalBytes;
-  private final Arena journals;
+  private final SwappableArena journals;
   private final LoadedCopies lasting;
 
   // These are guarded by this object.
@@ -37,12 +38,12 @@ public final class FileMemory {
     this.arena = arena;
     this.newArena = newArena;
     journalBytes = new MemoryAccount(budget.held);
-    journals = journalBytes.count(arena);
+    journals = journalBytes.countSwappable(arena);
     lasting = new LoadedCopies(budget, arena);
   }
 
   /** For deletes and patches. It lasts as long as the mapping. */
-  public Arena journals() {
+  public SwappableArena journals() {
     return journals;
   }
 

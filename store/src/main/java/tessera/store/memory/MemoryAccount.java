@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.CountedArena;
+import tessera.index.io.SwappableArena;
 
 /** A sum of memory in use, which is also part of its parent's. Any thread. */
 public final class MemoryAccount {
@@ -21,9 +22,18 @@ public final class MemoryAccount {
 
   /** The same arena, whose memory counts here until it is freed. */
   public CountedArena count(Arena arena) {
+    return new CountedArena(arena, shareOf(arena)::add);
+  }
+
+  /** The same, but not while it is swapped out. */
+  SwappableArena countSwappable(Arena arena) {
+    return new SwappableArena(arena, shareOf(arena)::add);
+  }
+
+  private MemoryAccount shareOf(Arena arena) {
     MemoryAccount own = new MemoryAccount(this);
     var _ = MemorySegment.NULL.reinterpret(arena, _ -> own.add(-own.bytes()));
-    return new CountedArena(arena, own::add);
+    return own;
   }
 
   /** For memory that no arena of the store gives. One thread calls it. */

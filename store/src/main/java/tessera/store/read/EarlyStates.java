@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.store.id.LogPosition;
 
@@ -31,6 +32,10 @@ final class EarlyStates {
   SnapshotState lastOr(SnapshotState committed) {
     Map.Entry<Long, SnapshotState> last = bySeq.lastEntry();
     return last != null && last.getKey() > committed.manifest().seq() ? last.getValue() : committed;
+  }
+
+  Stream<SnapshotState> stream() {
+    return all.stream();
   }
 
   /** The least of this position and those of the states that are being read. */

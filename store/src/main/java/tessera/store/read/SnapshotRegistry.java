@@ -1,5 +1,6 @@
 package tessera.store.read;
 
+import static java.util.stream.Collectors.toSet;
 import static tessera.index.Refusal.Code.INVALID_REQUEST;
 import static tessera.index.Refusal.Code.LAGGING;
 import static tessera.index.Refusal.Code.SNAPSHOT_EXPIRED;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -296,6 +298,14 @@ public final class SnapshotRegistry implements Snapshots {
   public List<DataFile> filesOfRevoked() {
     revokedButRead.removeIf(state -> !state.isPinned());
     return revokedButRead.stream().flatMap(state -> state.manifest().files().stream()).toList();
+  }
+
+  /** The files of every state that is pinned now. */
+  public Set<DataFile> filesBeingRead() {
+    return Stream.of(byPosition.values().stream(), early.stream(), revokedButRead.stream())
+        .flatMap(states -> states.filter(SnapshotState::isPinned))
+        .flatMap(state -> state.manifest().files().stream())
+        .collect(toSet());
   }
 
   @Override

@@ -43,6 +43,7 @@ import tessera.store.part.StoredPart;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.segment.StoredSegment;
 import tessera.store.write.version.FilterRepair;
+import tessera.store.residency.JournalSwapper;
 
 /**
  * Builds a manifest log from the disk. Log files and checkpoints are named after a disk id, so
@@ -148,7 +149,7 @@ public final class StoreRecovery {
     ManifestLog manifestLog =
         new ManifestLog(
             context, log, blobs, CheckpointCodec::readCopied, checkpoint.manifest(), kept::publish);
-    manifestLog.commit(found.knownCommitted());
+    new JournalSwapper(context, kept).replay(manifestLog, found.knownCommitted());
     return new Maintenance(context, diskId, manifestLog, checkpoint, kept, blobs);
   }
 

@@ -28,7 +28,9 @@ public final class SegmentResidency {
   private final SnapshotRegistry kept;
   private final MemoryBudget budget;
   private final SegmentLoader loader;
+  private final PublishedFiles published;
   private final SegmentUnloader unloader;
+  private final JournalSwapper swapper;
   private boolean trimming;
 
   public SegmentResidency(StoreContext context, ManifestLog manifestLog, SnapshotRegistry kept) {
@@ -37,7 +39,9 @@ public final class SegmentResidency {
     this.kept = kept;
     this.budget = context.directory().memoryBudget();
     this.loader = new SegmentLoader(context);
-    this.unloader = new SegmentUnloader(context, kept);
+    this.published = new PublishedFiles(kept);
+    this.unloader = new SegmentUnloader(context, published);
+    this.swapper = new JournalSwapper(context, kept);
   }
 
   /** Call it a few times a second. */
@@ -70,7 +74,9 @@ public final class SegmentResidency {
     }
     // Unloading a segment waits for its loading, which the loop must not.
     unwanted.removeIf(bytes -> !bytes.isLoaded() || loader.atWork().contains(bytes));
+    published.refresh();
     unloader.consider(inUse(nextEditions), unwanted, memoryToLoad(awaited));
+    swapper.consider(retiredFiles(), memoryToLoad(awaited));
     loader.load(awaited.isEmpty() ? nextEditions : awaited);
     loader.warm(mapped);
     loader.derive(manifest.segments());
@@ -82,8 +88,30 @@ public final class SegmentResidency {
     return loader.hasCaughtUp();
   }
 
+  /** Whether old snapshots must go, since their journals fit neither in memory nor on the disk. */
+  public boolean isOverdrawn() {
+    return swapper.isOverdrawn();
+  }
+
+  /** Whether some old snapshot needs journals that were damaged on the disk. */
+  public boolean hasLostJournals() {
+    return context.directory().filesWithMemory().stream()
+        .anyMatch(file -> file.memory().journals().isLost() && published.isInAState(file));
+  }
+
   public void stop() {
     loader.stop();
+    swapper.stop();
+  }
+
+  /** The log's last file may be given more segments at any time. */
+  private List<DataFile> retiredFiles() {
+    Set<DataFile> inUse = new HashSet<>(manifestLog.committed().files());
+    inUse.addAll(manifestLog.staged().files());
+    inUse.add(manifestLog.log().files().getLast());
+    return context.directory().filesWithMemory().stream()
+        .filter(file -> published.contains(file) && !inUse.contains(file))
+        .toList();
   }
 
   /** The oldest snapshot has what a change has replaced, for as long as any snapshot has it. */

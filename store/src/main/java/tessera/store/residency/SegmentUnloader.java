@@ -15,7 +15,6 @@ import tessera.store.env.Loop.Lane;
 import tessera.store.file.DataFile;
 import tessera.store.memory.LoadedCopies;
 import tessera.store.memory.MemoryBudget;
-import tessera.store.read.SnapshotRegistry;
 
 /**
  * Takes memory back from loaded segments: first from the <i>retired</i> ones, which only old
@@ -30,10 +29,7 @@ final class SegmentUnloader {
 
   private final StoreContext context;
   private final MemoryBudget budget;
-  private final SnapshotRegistry kept;
-
-  /** The files that are in a state, or have been. */
-  private final Set<DataFile> published = new HashSet<>();
+  private final PublishedFiles published;
 
   private final Map<Loaded, Long> retiredAtNanos = new HashMap<>();
 
@@ -42,10 +38,10 @@ final class SegmentUnloader {
 
   private final Set<Loaded> beingFreed = new HashSet<>();
 
-  SegmentUnloader(StoreContext context, SnapshotRegistry kept) {
+  SegmentUnloader(StoreContext context, PublishedFiles published) {
     this.context = context;
     this.budget = context.directory().memoryBudget();
-    this.kept = kept;
+    this.published = published;
   }
 
   /**
@@ -66,17 +62,11 @@ final class SegmentUnloader {
         .forEach(this::unload);
     long leavingBytes = leaving.keySet().stream().mapToLong(each -> each.copies.sizeBytes()).sum();
     long lackingBytes = awaitedBytes - budget.freeBytes() - leavingBytes;
-    Set<DataFile> ofStates = new HashSet<>();
-    if (!all.isEmpty()) {
-      kept.parts().forEach(part -> ofStates.add(part.extent().file()));
-    }
-    unloadRetired(retired(all, inUse, ofStates), lackingBytes, ofStates);
+    unloadRetired(retired(all, inUse), lackingBytes);
   }
 
-  /** Oldest first. A merge's output that awaits its record is in no state yet, and is not one. */
-  private List<Loaded> retired(List<Loaded> all, Set<CheckedBytes> inUse, Set<DataFile> ofStates) {
-    published.removeIf(DataFile::isSwept);
-    published.addAll(ofStates);
+  /** Oldest first. */
+  private List<Loaded> retired(List<Loaded> all, Set<CheckedBytes> inUse) {
     List<Loaded> retired = new ArrayList<>(all);
     retired.removeIf(each -> !Collections.disjoint(inUse, each.copies.members()));
     retired.removeIf(each -> !published.contains(each.file));
@@ -86,14 +76,14 @@ final class SegmentUnloader {
   }
 
   /** A file that no state has any more stays until the next checkpoint, which may be minutes. */
-  private void unloadRetired(List<Loaded> oldestFirst, long lackingBytes, Set<DataFile> ofStates) {
+  private void unloadRetired(List<Loaded> oldestFirst, long lackingBytes) {
     long retiredBytes = oldestFirst.stream().mapToLong(each -> each.copies.sizeBytes()).sum();
     long dueBytes = Math.min(lackingBytes, retiredBytes - budget.retiredBytes());
     for (Loaded each : oldestFirst) {
       long ageNanos = context.jobs().nanos() - retiredAtNanos(each);
       if (dueBytes > 0
           || ageNanos > LONGEST_RETIREMENT.toNanos()
-          || !ofStates.contains(each.file)) {
+          || !published.isInAState(each.file)) {
         dueBytes -= each.copies.sizeBytes();
         unload(each);
       }
