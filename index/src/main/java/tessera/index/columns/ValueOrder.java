@@ -47,17 +47,19 @@ public final class ValueOrder {
 
   /** Writes the order of the docs that have a value, given the code of each. */
   public static void write(
-      SegmentOutput out, int segmentSize, int count, IntPredicate hasValue, IntToLongFunction codes)
+      SegmentOutput out,
+      int segmentSize,
+      int count,
+      IntPredicate hasValue,
+      IntToLongFunction codes,
+      Arena scratch)
       throws IOException {
-
-    try (Arena scratch = Arena.ofConfined()) {
-      OffHeapLongs entries = OffHeapLongs.allocate(count, scratch);
-      OffHeapLongs spare = OffHeapLongs.allocate(count, scratch);
-      gradeAll(segmentSize, hasValue, codes, entries);
-      sortByDigit(entries, spare, count, Integer.SIZE);
-      sortByDigit(spare, entries, count, Integer.SIZE + DIGIT_BITS);
-      Packed.write(out, count, segmentSize - 1, index -> (int) entries.get(index));
-    }
+    OffHeapLongs entries = OffHeapLongs.allocate(count, scratch);
+    OffHeapLongs spare = OffHeapLongs.allocate(count, scratch);
+    gradeAll(segmentSize, hasValue, codes, entries);
+    sortByDigit(entries, spare, count, Integer.SIZE);
+    sortByDigit(spare, entries, count, Integer.SIZE + DIGIT_BITS);
+    Packed.write(out, count, segmentSize - 1, index -> (int) entries.get(index));
   }
 
   public int size() {

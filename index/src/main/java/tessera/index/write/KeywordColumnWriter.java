@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import tessera.index.io.OffHeapBuffer;
 import tessera.index.io.OffHeapInts;
 import tessera.index.io.Packed;
+import tessera.index.io.Scratch;
 import tessera.index.io.SegmentOutput;
 import tessera.index.postings.PostingList;
 
@@ -24,7 +25,7 @@ final class KeywordColumnWriter {
 
   private final int size;
 
-  private final Arena scratch;
+  private final Scratch scratch;
 
   /** A doc in the high half and an ordinal in the low half. */
   private final OffHeapBuffer pairs;
@@ -33,13 +34,13 @@ final class KeywordColumnWriter {
   private int valueCount;
   private boolean multiValued;
 
-  KeywordColumnWriter(int size, Arena scratch) {
+  KeywordColumnWriter(int size, Arena arena, Scratch scratch) {
     this.size = size;
 
     this.scratch = scratch;
-    this.pairs = new OffHeapBuffer(scratch);
+    this.pairs = new OffHeapBuffer(arena, scratch);
 
-    this.byDoc = OffHeapInts.allocate(size + 1L, scratch);
+    this.byDoc = OffHeapInts.allocate(size + 1L, arena);
   }
 
   /** Takes the field's next value. */
@@ -62,7 +63,9 @@ final class KeywordColumnWriter {
     out.describe(valueCount);
     out.describe(multiValued ? 1 : 0);
     if (multiValued) {
-      writeMultiValued(out);
+      try (Arena arena = scratch.newArena()) {
+        writeMultiValued(out, arena);
+      }
     } else {
       Packed.write(out, size, valueCount, byDoc::get);
     }
@@ -74,15 +77,15 @@ final class KeywordColumnWriter {
   }
 
   /** A counting sort by doc of the first ordinals, which are in place, and then the rest. */
-  private void writeMultiValued(SegmentOutput out) throws IOException {
-    OffHeapInts next = OffHeapInts.allocate(size + 1L, scratch);
+  private void writeMultiValued(SegmentOutput out, Arena arena) throws IOException {
+    OffHeapInts next = OffHeapInts.allocate(size + 1L, arena);
     countFirsts(next);
     countPairs(next);
     next.accumulate(size + 1);
     int entryCount = next.get(size);
     Packed.write(out, size + 1, entryCount, next::get);
 
-    OffHeapInts ordinals = OffHeapInts.allocate(entryCount, scratch);
+    OffHeapInts ordinals = OffHeapInts.allocate(entryCount, arena);
     placeFirsts(next, ordinals);
     placePairs(next, ordinals);
     Packed.write(out, entryCount, valueCount - 1, ordinals::get);

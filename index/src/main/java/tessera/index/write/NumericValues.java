@@ -2,7 +2,6 @@ package tessera.index.write;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
 import tessera.index.columns.ValueOrder;
@@ -11,56 +10,34 @@ import tessera.index.io.Packed;
 import tessera.index.io.SegmentOutput;
 import tessera.index.schema.Field;
 import tessera.index.schema.FieldType;
-import tessera.index.schema.Schema;
 
 /** One numeric field of a segment that is being written, off the heap. */
 final class NumericValues {
-  /** All numeric fields share one array, a row for each doc, so one cache miss serves them. */
-  private final OffHeapLongs rows;
-
-  private final int rowLength;
-  private final int column;
+  private final OffHeapLongs values;
   private final OffHeapLongs present;
+  private final Arena scratch;
   private final int size;
   private final boolean integral;
   private int presentCount;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
 
-  private NumericValues(
-      SegmentSource source, Field field, OffHeapLongs rows, int column, Arena scratch) {
-    this.rows = rows;
-    this.column = column;
+  NumericValues(SegmentSource source, Field field, Arena scratch) {
+    this.scratch = scratch;
     size = source.size();
     integral = field.type() == FieldType.INTEGER || field.type() == FieldType.BOOLEAN;
-    rowLength = (int) (rows.memory().byteSize() / Long.BYTES / size);
+    values = OffHeapLongs.allocate(size, scratch);
     present = OffHeapLongs.allocateBits(size, scratch);
     for (int doc = 0; doc < size; doc++) {
       OptionalLong number = source.number(field, doc);
       if (number.isPresent()) {
-        rows.set((long) doc * rowLength + column, number.getAsLong());
+        values.set(doc, number.getAsLong());
         present.setBit(doc);
         presentCount++;
         min = Math.min(min, number.getAsLong());
         max = Math.max(max, number.getAsLong());
       }
     }
-  }
-
-  /** Reads every numeric field, and returns them by field ordinal. */
-  static NumericValues[] readAll(SegmentSource source, Schema schema, Arena scratch) {
-    List<Field> fields = schema.fields().stream().filter(f -> f.type().isNumeric()).toList();
-    OffHeapLongs rows = OffHeapLongs.allocate((long) source.size() * fields.size(), scratch);
-    NumericValues[] byOrdinal = new NumericValues[schema.fields().size()];
-    for (int column = 0; column < fields.size(); column++) {
-      Field field = fields.get(column);
-      byOrdinal[field.ordinal()] = new NumericValues(source, field, rows, column, scratch);
-    }
-    return byOrdinal;
-  }
-
-  int presentCount() {
-    return presentCount;
   }
 
   boolean isComplete() {
@@ -71,19 +48,8 @@ final class NumericValues {
     return isComplete() || present.bit(doc) != 0;
   }
 
-  /** Drops the docs that have no value, and returns how many are left. */
-  int keepPresent(int[] docs, int count) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int doc = docs[i];
-      docs[kept] = doc;
-      kept += present.bit(doc);
-    }
-    return kept;
-  }
-
   long get(int doc) {
-    return rows.get((long) doc * rowLength + column);
+    return values.get(doc);
   }
 
   /**
@@ -113,7 +79,7 @@ final class NumericValues {
     if (isRank || size < ValueOrder.MIN_SEGMENT_SIZE) {
       Packed.write(out, 0, 0, codes);
     } else {
-      ValueOrder.write(out, size, presentCount, this::has, codes);
+      ValueOrder.write(out, size, presentCount, this::has, codes, scratch);
     }
   }
 

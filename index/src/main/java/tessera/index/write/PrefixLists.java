@@ -2,9 +2,12 @@ package tessera.index.write;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 import tessera.index.io.OffHeapInts;
 import tessera.index.io.OffHeapLongs;
 import tessera.index.postings.DensePostings;
@@ -19,6 +22,7 @@ import tessera.index.text.FieldWords;
  *
  * <p>Such a term sorts just after the last of its words, so one pass suffices: the postings under
  * the current first letter are kept end to end, and those of each open start are a tail of them.
+ * When they fill their array they are <i>folded</i> into a bitmap for each open start.
  */
 public final class PrefixLists {
   /** A search for any other start reads fewer lists than this in a segment. */
@@ -39,8 +43,8 @@ public final class PrefixLists {
   private final OffHeapLongs union;
 
   private final BytesRefBuilder previous = new BytesRefBuilder();
-  private OffHeapInts pending;
-  private long pendingCapacity;
+  private final OffHeapInts pending;
+  private final long pendingCapacity;
   private long pendingCount;
   private int wordCount;
 
@@ -49,6 +53,12 @@ public final class PrefixLists {
       new int[Term.KIND_BYTES + FieldWords.MARK_LENGTH + Analysis.MAX_WORD_BYTES + 1];
   private final long[] firstPosting = new long[firstWord.length];
 
+  /** By the same lengths: the postings that were folded, and that no longer open start has. */
+  private final @Nullable OffHeapLongs[] folded = new OffHeapLongs[firstWord.length];
+
+  /** Bitmaps that are clear. */
+  private final Deque<OffHeapLongs> spare = new ArrayDeque<>();
+
   PrefixLists(TermDictionaryWriter dictionary, PostingsWriter lists, Arena scratch) {
     this.dictionary = dictionary;
     this.lists = lists;
@@ -56,7 +66,7 @@ public final class PrefixLists {
 
     this.scratch = scratch;
     listed = new PostingList(segmentSize / DensePostings.MIN_SHARE, scratch);
-    union = OffHeapLongs.allocate(2L * Math.ceilDiv(segmentSize, Long.SIZE), scratch);
+    union = newBitmap();
     pendingCapacity = 2L * segmentSize;
     pending = OffHeapInts.allocate(pendingCapacity, scratch);
   }
@@ -71,9 +81,9 @@ public final class PrefixLists {
       firstWord[length] = wordCount;
       firstPosting[length] = pendingCount;
     }
+    previous.copyBytes(key);
     append(postings);
     wordCount++;
-    previous.copyBytes(key);
   }
 
   /** Follows the last word. */
@@ -93,7 +103,16 @@ public final class PrefixLists {
       int words = wordCount - firstWord[length];
       if (words >= MIN_WORDS && endsOnLetter(length)) {
         BytesRef start = new BytesRef(previous.bytes(), Term.KIND_BYTES, length - Term.KIND_BYTES);
-        addUnion(Term.start(start), firstPosting[length]);
+        addUnion(Term.start(start), length);
+      }
+      OffHeapLongs bits = folded[length];
+      if (bits != null) {
+        folded[length] = null;
+        if (length - 1 > headLength()) {
+          or(bits, foldedAt(length - 1));
+        }
+        bits.memory().fill((byte) 0);
+        spare.push(bits);
       }
     }
     if (kept == headLength()) {
@@ -105,9 +124,13 @@ public final class PrefixLists {
     return length == previous.length() || (previous.byteAt(length) & 0xC0) != 0x80;
   }
 
-  /** Adds the union of the pending postings from {@code first} on. */
-  private void addUnion(Term term, long first) throws IOException {
-    mark(first);
+  /** Adds the union of the longest open start, which has this length. */
+  private void addUnion(Term term, int length) throws IOException {
+    mark(firstPosting[length], pendingCount, union);
+    OffHeapLongs bits = folded[length];
+    if (bits != null) {
+      or(bits, union);
+    }
     int wordsInUse = Math.ceilDiv(segmentSize, Long.SIZE);
     int size = countMembers(wordsInUse);
 
@@ -121,10 +144,40 @@ public final class PrefixLists {
     dictionary.addListed(new BytesRef(term.key()), address.get());
   }
 
-  private void mark(long first) {
-    for (long i = first; i < pendingCount; i++) {
-      union.setBit(pending.get(i));
+  private void mark(long from, long to, OffHeapLongs bits) {
+    for (long i = from; i < to; i++) {
+      bits.setBit(pending.get(i));
     }
+  }
+
+  private static void or(OffHeapLongs from, OffHeapLongs into) {
+    for (long word = 0; word < from.memory().byteSize() / Long.BYTES; word++) {
+      into.set(word, into.get(word) | from.get(word));
+    }
+  }
+
+  private void fold() {
+    for (int length = previous.length(); length > headLength(); length--) {
+      if (firstPosting[length] < pendingCount) {
+        mark(firstPosting[length], pendingCount, foldedAt(length));
+      }
+      pendingCount = firstPosting[length];
+      firstPosting[length] = 0;
+    }
+    pendingCount = 0;
+  }
+
+  private OffHeapLongs foldedAt(int length) {
+    OffHeapLongs bits = folded[length];
+    if (bits == null) {
+      bits = spare.isEmpty() ? newBitmap() : spare.pop();
+      folded[length] = bits;
+    }
+    return bits;
+  }
+
+  private OffHeapLongs newBitmap() {
+    return OffHeapLongs.allocate(2L * Math.ceilDiv(segmentSize, Long.SIZE), scratch);
   }
 
   private int countMembers(int words) {
@@ -160,10 +213,7 @@ public final class PrefixLists {
 
   private void append(PostingList postings) {
     if (pendingCount + postings.size() > pendingCapacity) {
-      pendingCapacity *= 2;
-      OffHeapInts grown = OffHeapInts.allocate(pendingCapacity, scratch);
-      grown.memory().copyFrom(pending.memory());
-      pending = grown;
+      fold();
     }
     for (int i = 0; i < postings.size(); i++) {
       pending.set(pendingCount + i, postings.get(i));

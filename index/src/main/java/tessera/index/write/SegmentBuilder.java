@@ -3,8 +3,8 @@ package tessera.index.write;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.util.List;
+import tessera.index.io.Scratch;
 import tessera.index.schema.Schema;
 
 /** Builds the small segment of one flush, in memory. */
@@ -22,8 +22,8 @@ public final class SegmentBuilder {
 
   static byte[] build(SegmentSource source, Schema schema, int format, long guessBytes) {
     var out = new ByteArrayOutputStream((int) Math.min(guessBytes, MAX_FIRST_GUESS_BYTES));
-    try (Arena scratch = Arena.ofConfined()) {
-      SegmentWriter.write(source, schema, format, out, scratch);
+    try {
+      SegmentWriter.write(source, schema, format, out, Scratch.IN_MEMORY);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
+import tessera.index.io.Scratch;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.SegmentAccess;
@@ -13,7 +14,7 @@ import tessera.index.segment.SharedRanges;
 public final class SegmentMerger {
   private SegmentMerger() {}
 
-  /** Where each input's listings went. Valid while the scratch arena lives. */
+  /** Where each input's listings went. Valid while its arena lives. */
   public interface Moves extends SharedRanges.Origins {
     /** The number of listings in the output. If 0, nothing was written. */
     int size();
@@ -26,24 +27,36 @@ public final class SegmentMerger {
    * Streams the output, which is to be discarded if this throws. The bytes are those that {@link
    * SegmentBuilder} would give for the same listings.
    *
-   * @param scratch gives zeroed memory, as the JDK's arenas do
+   * @param moves gives zeroed memory for the result, as the JDK's arenas do
    */
   public static Moves merge(
-      List<LiveSegment> inputs, Schema schema, int format, OutputStream out, Arena scratch)
+      List<LiveSegment> inputs,
+      Schema schema,
+      int format,
+      OutputStream out,
+      Arena moves,
+      Scratch scratch)
       throws IOException {
-    return SegmentAccess.of(inputs, readers -> write(readers, schema, format, out, scratch));
+    return SegmentAccess.of(
+        inputs,
+        readers -> {
+          long liveCount = readers.stream().mapToLong(LiveSegment::liveCount).sum();
+          if (liveCount == 0) {
+            return new MergeOrder(readers, 0, moves);
+          }
+          MergeOrder order = new MergeOrder(readers, SegmentWriter.checkSize(liveCount), moves);
+          try (Arena arena = scratch.newArena()) {
+            SegmentWriter.write(
+                new MergeSource(readers, schema, order, arena), schema, format, out, scratch);
+          }
+          return order;
+        });
   }
 
-  private static Moves write(
-      List<LiveSegment> inputs, Schema schema, int format, OutputStream out, Arena scratch)
+  /** The same, where memory is no concern. */
+  public static Moves merge(
+      List<LiveSegment> inputs, Schema schema, int format, OutputStream out, Arena moves)
       throws IOException {
-    long liveCount = inputs.stream().mapToLong(LiveSegment::liveCount).sum();
-    if (liveCount == 0) {
-      return new MergeOrder(inputs, 0, scratch);
-    }
-    MergeOrder order = new MergeOrder(inputs, SegmentWriter.checkSize(liveCount), scratch);
-    SegmentWriter.write(
-        new MergeSource(inputs, schema, order, scratch), schema, format, out, scratch);
-    return order;
+    return merge(inputs, schema, format, out, moves, Scratch.IN_MEMORY);
   }
 }

@@ -6,12 +6,14 @@ import java.lang.foreign.Arena;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.index.io.BytesColumn;
 import tessera.index.io.HashIndex;
 import tessera.index.io.OffHeapBuffer;
 import tessera.index.io.OffHeapLongs;
 import tessera.index.io.Packed;
+import tessera.index.io.Scratch;
 import tessera.index.io.SegmentOutput;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
@@ -49,24 +51,25 @@ public final class SegmentWriter {
   private final SegmentSource source;
   private final Schema schema;
   private final SegmentOutput out;
-  private final Arena scratch;
+  private final Scratch scratch;
   private final int size;
-  private final PostingList postings;
 
-  private SegmentWriter(SegmentSource source, Schema schema, SegmentOutput out, Arena scratch) {
+  private SegmentWriter(SegmentSource source, Schema schema, SegmentOutput out, Scratch scratch) {
     this.source = source;
     this.schema = schema;
     this.out = out;
     this.scratch = scratch;
     this.size = source.size();
-    this.postings = new PostingList(size, scratch);
   }
 
   public static void write(
-      SegmentSource source, Schema schema, int format, OutputStream out, Arena scratch)
+      SegmentSource source, Schema schema, int format, OutputStream out, Scratch scratch)
       throws IOException {
     checkSize(source.size());
-    new SegmentWriter(source, schema, new SegmentOutput(out, format, scratch), scratch).write();
+    try (Arena arena = scratch.newArena()) {
+      new SegmentWriter(source, schema, new SegmentOutput(out, format, arena), scratch)
+          .write(arena);
+    }
   }
 
   static int checkSize(long size) {
@@ -76,29 +79,38 @@ public final class SegmentWriter {
     return (int) size;
   }
 
-  private void write() throws IOException {
+  private void write(Arena lasting) throws IOException {
     out.describe(schema.analysis().version());
     out.describe(schema.fingerprint());
     out.describe(size);
-    OffHeapLongs starts = OffHeapLongs.allocate(size + 1L, scratch);
+    OffHeapLongs starts = OffHeapLongs.allocate(size + 1L, lasting);
     out.describe(Segment.PACKED_VALUES);
     StoredListings.write(out, size, source::stored, starts);
-    writeIds(starts);
+    inOwnArena(arena -> writeIds(starts, arena));
     if (out.version() >= Headlines.FIRST_FORMAT) {
       Headlines.write(out, size, source::headline, starts);
     }
     writeLarge();
     writeNumbers();
     for (Field field : schema.vectorFields()) {
-      VectorColumn.write(out, size, source.vectors(field), schema.codebook(field), starts, scratch);
+      inOwnArena(
+          arena ->
+              VectorColumn.write(
+                  out, size, source.vectors(field), schema.codebook(field), starts, arena));
     }
     out.describe(out.offset());
-    writeTerms(new TermDictionaryWriter(new PostingsWriter(out, size), scratch));
+    writeTerms(lasting);
     out.finish();
   }
 
-  private void writeIds(OffHeapLongs starts) throws IOException {
-    OffHeapBuffer hashes = new OffHeapBuffer(scratch);
+  private void inOwnArena(IOConsumer<Arena> step) throws IOException {
+    try (Arena arena = scratch.newArena()) {
+      step.accept(arena);
+    }
+  }
+
+  private void writeIds(OffHeapLongs starts, Arena arena) throws IOException {
+    OffHeapBuffer hashes = new OffHeapBuffer(arena, scratch);
     IntFunction<BytesRef> hashedIds =
         doc -> {
           BytesRef id = source.id(doc);
@@ -107,7 +119,7 @@ public final class SegmentWriter {
           return id;
         };
     BytesColumn.write(out, size, hashedIds, starts);
-    HashIndex.Writer index = new HashIndex.Writer(hashes, scratch);
+    HashIndex.Writer index = new HashIndex.Writer(hashes, arena);
     index.sortCrowds(this::compareDistinct);
     index.write(out, 0);
   }
@@ -127,19 +139,22 @@ public final class SegmentWriter {
   }
 
   private void writeNumbers() throws IOException {
-    NumericValues[] numbers = NumericValues.readAll(source, schema, scratch);
+
     for (Field field : schema.fields()) {
       if (field.type().isNumeric()) {
-        numbers[field.ordinal()].write(out, field.equals(schema.rank()));
+        boolean isRank = field.equals(schema.rank());
+        inOwnArena(arena -> new NumericValues(source, field, arena).write(out, isRank));
       }
     }
   }
 
-  private void writeTerms(TermDictionaryWriter dictionary) throws IOException {
-    KeywordColumnWriter column = new KeywordColumnWriter(size, scratch);
+  private void writeTerms(Arena arena) throws IOException {
+    var dictionary = new TermDictionaryWriter(new PostingsWriter(out, size), arena, scratch);
+    KeywordColumnWriter column = new KeywordColumnWriter(size, arena, scratch);
+    PostingList postings = new PostingList(size, arena);
     BytesRef key = source.nextTerm(postings);
     for (Field field : schema.fields()) {
-      key = writeTermsOf(field, key, dictionary, column);
+      key = writeTermsOf(field, key, postings, dictionary, column);
       if (field.type().hasKeywords()) {
         column.finish(out, dictionary.termCount());
       }
@@ -154,6 +169,7 @@ public final class SegmentWriter {
   private @Nullable BytesRef writeTermsOf(
       Field field,
       @Nullable BytesRef first,
+      PostingList postings,
       TermDictionaryWriter dictionary,
       KeywordColumnWriter column)
       throws IOException {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.index.io.HashIndex;
 import tessera.index.io.OffHeapBuffer;
 import tessera.index.io.Packed;
+import tessera.index.io.Scratch;
 import tessera.index.io.SegmentOutput;
 import tessera.index.io.ShortBytes;
 import tessera.index.io.Varints;
@@ -44,7 +45,7 @@ final class TermDictionaryWriter {
   private static final int PENDING_BYTES = 4096;
 
   private final PostingsWriter lists;
-  private final Arena scratch;
+  private final Arena arena;
   private final OffHeapBuffer blocks;
   private final OffHeapBuffer blockStarts;
   private final OffHeapBuffer hashes;
@@ -56,15 +57,15 @@ final class TermDictionaryWriter {
   /** Null after the last word, and in a segment too small for them. */
   private @Nullable PrefixLists starts;
 
-  TermDictionaryWriter(PostingsWriter lists, Arena scratch) {
+  TermDictionaryWriter(PostingsWriter lists, Arena arena, Scratch scratch) {
     this.lists = lists;
-    this.scratch = scratch;
-    blocks = new OffHeapBuffer(scratch);
-    blockStarts = new OffHeapBuffer(scratch);
-    hashes = new OffHeapBuffer(scratch);
+    this.arena = arena;
+    blocks = new OffHeapBuffer(arena, scratch);
+    blockStarts = new OffHeapBuffer(arena, scratch);
+    hashes = new OffHeapBuffer(arena, scratch);
     ShortBytes.reserve(previous, 0);
     if (lists.segmentSize() >= PrefixLists.MIN_SEGMENT_SIZE) {
-      starts = new PrefixLists(this, lists, scratch);
+      starts = new PrefixLists(this, lists, arena);
     }
   }
 
@@ -122,9 +123,9 @@ final class TermDictionaryWriter {
     blocks.writeBytesTo(out);
     Packed.write(out, (int) blockStarts.longCount(), blocks.sizeBytes(), blockStarts::longAt);
     if (out.version() < FlatTermIndex.FIRST_FORMAT) {
-      new HashIndex.Writer(hashes, scratch).write(out, BLOCK_SHIFT);
+      new HashIndex.Writer(hashes, arena).write(out, BLOCK_SHIFT);
     } else {
-      FlatTermIndex.write(out, hashes, scratch);
+      FlatTermIndex.write(out, hashes, arena);
     }
   }
 

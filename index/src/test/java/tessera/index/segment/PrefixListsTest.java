@@ -1,5 +1,7 @@
 package tessera.index.segment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -7,11 +9,14 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.junit.jupiter.api.Test;
+import tessera.index.io.Scratch;
 import tessera.index.listing.Listing;
 import tessera.index.postings.PostingList;
 import tessera.index.postings.Postings;
@@ -57,6 +62,26 @@ class PrefixListsTest {
   }
 
   @Test
+  void soHasOneWhosePostingsOutnumberTheListingsManyTimes() {
+    Segment segment =
+        RandomListings.open(
+            RandomListings.build(
+                IntStream.range(0, SIZE).mapToObj(PrefixListsTest::wordyListing).toList()),
+            arena);
+    for (String start : List.of("k", "ka", "kab", "kb", "kbc", "l")) {
+      TreeSet<Integer> members = new TreeSet<>();
+      for (int n = 0; n < SIZE; n++) {
+        if (wordsOf(n).anyMatch(word -> word.startsWith(start))) {
+          members.add(segment.find(Integer.toString(n).getBytes(UTF_8)));
+        }
+      }
+      assertThat(members(segment.postings(Term.start(new BytesRef(start))), false))
+          .as(start)
+          .isEqualTo(List.copyOf(members));
+    }
+  }
+
+  @Test
   void aMergeWritesThemAfresh() throws IOException {
     List<LiveSegment> inputs = new ArrayList<>();
     for (int from : List.of(0, SIZE / 2)) {
@@ -66,11 +91,51 @@ class PrefixListsTest {
     ByteArrayOutputStream merged = new ByteArrayOutputStream();
     SegmentMerger.merge(inputs, RandomListings.SCHEMA, Segment.FORMAT, merged, arena);
     assertThat(merged.toByteArray()).isEqualTo(build(0, SIZE));
+
+    // With no memory for its buffers, and a disk that is full for every third chunk.
+    var scratch =
+        new Scratch() {
+          int chunks;
+
+          @Override
+          public Arena newArena() {
+            return Arena.ofConfined();
+          }
+
+          @Override
+          public boolean mayKeep(long sizeBytes) {
+            return sizeBytes < 4096;
+          }
+
+          @Override
+          public Optional<Spilled> spill(byte[] chunk) {
+            byte[] copy = chunk.clone();
+            return ++chunks % 3 == 0 ? Optional.empty() : Optional.of(() -> copy);
+          }
+        };
+    ByteArrayOutputStream spilled = new ByteArrayOutputStream();
+    SegmentMerger.merge(inputs, RandomListings.SCHEMA, Segment.FORMAT, spilled, arena, scratch);
+    assertThat(scratch.chunks).isGreaterThan(6);
+    assertThat(spilled.toByteArray()).isEqualTo(merged.toByteArray());
   }
 
   private static byte[] build(int from, int to) {
     return RandomListings.build(
         IntStream.range(from, to).mapToObj(PrefixListsTest::listing).toList());
+  }
+
+  private static Listing wordyListing(int n) {
+    String words = wordsOf(n).collect(joining(", "));
+    return RandomListings.parse("{\"id\":\"%d\",\"description\":\"%s\"}".formatted(n, words));
+  }
+
+  /** Each listing has a run of its own among the words of one start, so none may be lost. */
+  private static Stream<String> wordsOf(int n) {
+    String start = List.of("kab", "kac", "kbc", "kbd", "lab").get(n % 5);
+    return IntStream.range(0, 12)
+        .mapToObj(i -> Integer.toString(100_000 + n * 12 + i))
+        .map(digits -> digits.chars().mapToObj(c -> Character.toString(c - '0' + 'f')))
+        .map(letters -> start + letters.collect(joining()));
   }
 
   private static Listing listing(int n) {

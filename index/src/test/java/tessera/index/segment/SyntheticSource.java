@@ -2,13 +2,13 @@ package tessera.index.segment;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
+import tessera.index.io.Scratch;
 import tessera.index.io.ShortBytes;
 import tessera.index.postings.PostingList;
 import tessera.index.schema.Field;
@@ -44,9 +44,7 @@ final class SyntheticSource implements SegmentSource {
   }
 
   void writeTo(OutputStream out) throws IOException {
-    try (Arena scratch = Arena.ofConfined()) {
-      SegmentWriter.write(this, RandomListings.SCHEMA, Segment.FORMAT, out, scratch);
-    }
+    SegmentWriter.write(this, RandomListings.SCHEMA, Segment.FORMAT, out, Scratch.IN_MEMORY);
   }
 
   @Override

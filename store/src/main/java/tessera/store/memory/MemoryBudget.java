@@ -9,7 +9,8 @@ import tessera.index.io.ListingCache;
 /**
  * The one limit on a store's memory outside the heap. Any thread.
  *
- * <p>Journals and merges take what they need. Copies of segments and their tables ask first. All of
+ * <p>Copies of segments and their tables ask first. So do merges, which spill or wait. The journals
+ * of the newest snapshot take what they need, and those of old ones leave for the disk. All of
  * those are <i>held</i>. What they leave goes to stored listings in the page cache, and to the two
  * caches of what is on the disk, which shrink as soon as anything else grows.
  */
@@ -28,6 +29,11 @@ public final class MemoryBudget {
 
   /** Beside a cache of blocks, that of listings gets one part in this many of what is spare. */
   private static final int LISTINGS_SHARE = 8;
+
+  /** What one merge may take that it cannot spill. Segments give way to more than half of that. */
+  private static final int MERGE_SHARE = 8;
+
+  private static final long LEAST_MERGE_BYTES = 384 << 20;
 
   private static final long MAX_LISTING_CACHE_BYTES = 64L << 30;
 
@@ -67,7 +73,22 @@ public final class MemoryBudget {
 
   /** What the newest snapshot's segments may take, with their journals, tables and listings. */
   public long roomBytes() {
-    return limitBytes - cacheFloorBytes() * 2 - retiredBytes() - sharedTables.bytes();
+    long mergingBytes = Math.max(0, merges.bytes() - mergeBytes() / 2);
+    return limitBytes
+        - cacheFloorBytes() * 2
+        - retiredBytes()
+        - sharedTables.bytes()
+        - mergingBytes;
+  }
+
+  /** The most that a merge should need of memory that it cannot do without. */
+  public long mergeBytes() {
+    return Math.max(limitBytes / MERGE_SHARE, LEAST_MERGE_BYTES);
+  }
+
+  /** What could be taken without any stored listing having to leave for the disk. */
+  public long unusedBytes() {
+    return freeBytes() - shares.mappedBytes;
   }
 
   /** What old snapshots' segments keep however short memory is. */

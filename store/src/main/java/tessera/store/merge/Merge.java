@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.Scratch;
 import tessera.store.blob.BlobStore;
 import tessera.store.blob.MergeDelta;
 import tessera.store.blob.SealedFile;
@@ -117,6 +118,11 @@ final class Merge {
         .sum();
   }
 
+  /** See {@link MergeMemory}. Next to all of it is free again once its output is written. */
+  long neededBytes() {
+    return stage == Stage.RUNNING ? MergeMemory.neededBytes(mergeJob.inputs()) : 0;
+  }
+
   boolean hasJob() {
     return stage == Stage.RUNNING || stage == Stage.CATCHING_UP;
   }
@@ -211,17 +217,21 @@ final class Merge {
     } else {
       out = room.outputTo(file, cancelled);
     }
-    Arena scratch = context.directory().newScratch();
-    cleanups.add(() -> context.directory().free(scratch));
+    long inputBytes = mergeJob.inputs().stream().mapToLong(each -> each.part().lengthBytes()).sum();
+    MergeScratch scratch = new MergeScratch(context, inputBytes, cancelled);
+    cleanups.add(scratch::release);
+    Arena lasting = context.directory().newScratch();
+    cleanups.add(() -> context.directory().free(lasting));
     run(
         Lane.MERGE,
         Stream.concat(Stream.of(file), mergeJob.spills().stream()).toList(),
         () -> {
-          mergeJob.write(out, scratch, Long.MAX_VALUE);
+          mergeJob.write(out, lasting, scratch, Long.MAX_VALUE);
           SealedFile sealed = seal(outputId, file, out);
           return new Written(sealed, mergeJob.deltasOf(sealed));
         },
         finished -> {
+          scratch.release();
           if (!cancelled.getAsBoolean()) {
             blobs.adopt(finished.file);
             Blob blob = finished.file.blob();
@@ -273,8 +283,8 @@ final class Merge {
   /** A confined arena closes without stopping other threads, which matters many times a second. */
   private byte[] writeInline(long mostLateBytes) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    try (Arena scratch = Arena.ofConfined()) {
-      mergeJob.write(out, scratch, mostLateBytes);
+    try (Arena lasting = Scratch.IN_MEMORY.newArena()) {
+      mergeJob.write(out, lasting, Scratch.IN_MEMORY, mostLateBytes);
       mergeJob.leaveScratch();
     }
     return out.toByteArray();

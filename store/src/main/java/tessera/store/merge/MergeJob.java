@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.Map;
+import tessera.index.io.Scratch;
 import tessera.store.blob.MergeDelta;
 import tessera.store.blob.SealedFile;
 import tessera.store.changes.IdRun;
@@ -24,9 +25,11 @@ sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys, MergeJob.OfI
   /**
    * Writes the output's part, or nothing if it would be empty. For a job.
    *
+   * @param lasting for what it needs until it is logged
    * @param mostLateBytes what changes meanwhile is left out of the part if it is more than this
    */
-  void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException;
+  void write(OutputStream out, Arena lasting, Scratch scratch, long mostLateBytes)
+      throws IOException;
 
   /** How the file that {@link #write} filled can be made from the inputs. For the same job. */
   default Map<Long, MergeDelta> deltasOf(SealedFile output) {
@@ -48,7 +51,7 @@ sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys, MergeJob.OfI
     return true;
   }
 
-  /** Copies to the heap what it still needs of the scratch arena, which may then close. */
+  /** Copies to the heap what it still needs of the lasting arena, which may then close. */
   default void leaveScratch() {}
 
   /** About the size of the changes that this state has, and the output and its rounds have not. */
@@ -74,14 +77,16 @@ sealed interface MergeJob permits SegmentMergeJob, MergeJob.OfKeys, MergeJob.OfI
 
   record OfKeys(List<KeyRun> inputs) implements MergeJob {
     @Override
-    public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
-      KeyRunWriter.merge(inputs, out, scratch);
+    public void write(OutputStream out, Arena lasting, Scratch scratch, long mostLateBytes)
+        throws IOException {
+      KeyRunWriter.merge(inputs, out, lasting);
     }
   }
 
   record OfIds(List<IdRun> inputs) implements MergeJob {
     @Override
-    public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
+    public void write(OutputStream out, Arena lasting, Scratch scratch, long mostLateBytes)
+        throws IOException {
       IdRunWriter.merge(inputs, out);
     }
   }

@@ -67,6 +67,7 @@ public final class MergeScheduler {
   private final MergeBackpressure backpressure;
   private final MergeSpacing spacing = new MergeSpacing();
   private final DeletedBytes weights;
+  private final MergeMemory memory;
   private final ChangeRetention retention;
   private Set<PartId> held = Set.of();
   private long resumeNanos;
@@ -83,6 +84,7 @@ public final class MergeScheduler {
     this.flushLoad = new FlushLoad(partitions);
     this.backpressure = new MergeBackpressure(context.tuning().mergeWidth());
     this.weights = new DeletedBytes(context);
+    this.memory = new MergeMemory(context.directory().memoryBudget());
     this.retention = new ChangeRetention(tail, context.space());
     this.resumeNanos = context.jobs().nanos();
   }
@@ -92,10 +94,14 @@ public final class MergeScheduler {
     Manifest committed = tail.committed();
     weights.review(committed.allSegments());
     reindexCapacity.review(committed);
-    spacing.review(pinnedLimitBytes, bytesOf(committed.allSegments()));
+    long indexBytes = bytesOf(committed.allSegments());
+    spacing.review(pinnedLimitBytes, indexBytes);
     long floorBytes = Math.max(1, context.tuning().inlineMergeBytes() / 64);
     long allowedBytes = pinnedLimitBytes / 4;
-    long mostBytes = MergePolicy.mostInputBytesOf(bytesOf(committed.allSegments()));
+    long mostBytes =
+        Math.min(
+            MergePolicy.mostInputBytesOf(indexBytes),
+            memory.mostInputBytes(committed.allSegments(), indexBytes));
     MergePolicy ofSegments = policy(floorBytes, allowedBytes, mostBytes, committed.allSegments());
     boolean bulk =
         bulkLoadDetector.isBulk(
@@ -443,7 +449,9 @@ public final class MergeScheduler {
     long outputBytes = inputs.stream().mapToLong(Candidate::outputBytes).sum();
     int tier = policy.tierOf(inputs.stream().mapToLong(Candidate::liveBytes).max().orElseThrow());
     long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
-    if (running < backpressure.mostRunningPerTier()) {
+    Set<PartId> ids = inputs.stream().map(Candidate::id).collect(toSet());
+    var parts = tail.committed().parts().stream().filter(part -> ids.contains(part.id())).toList();
+    if (running < backpressure.mostRunningPerTier() && memory.admits(parts, merges)) {
       context
           .space()
           .reserve(outputBytes * roomFactor())

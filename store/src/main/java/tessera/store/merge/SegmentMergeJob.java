@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.index.io.Scratch;
 import tessera.index.schema.Schema;
 import tessera.index.segment.LiveSegment;
 import tessera.index.segment.Segment;
@@ -76,17 +77,20 @@ final class SegmentMergeJob implements MergeJob {
   }
 
   @Override
-  public void write(OutputStream out, Arena scratch, long mostLateBytes) throws IOException {
+  public void write(OutputStream out, Arena lasting, Scratch scratch, long mostLateBytes)
+      throws IOException {
     List<LiveSegment> live = inputs.stream().map(StoredSegment::live).toList();
     if (isEmpty()) {
       return;
     }
     int format = formats.segment();
     Counting first = new Counting(out);
-    SegmentMerger.Moves moves = SegmentMerger.merge(live, schema, format, first, scratch);
+    SegmentMerger.Moves moves = SegmentMerger.merge(live, schema, format, first, lasting, scratch);
     if (next != null) {
       // The same listings in the same rank order, and so at the same positions.
-      SegmentMerger.merge(next.of(inputs, scratch), next.schema(), format, out, scratch);
+      try (Arena arena = scratch.newArena()) {
+        SegmentMerger.merge(next.of(inputs, arena), next.schema(), format, out, arena, scratch);
+      }
       SchemaEditions.finish(out, first.bytes, schema, next.schema());
     }
     moved = moves::moved;

@@ -97,7 +97,7 @@ public final class JournalSwapper {
         budget.held.bytes() > budget.limitBytes()
             && bytesOf(notLeaving(resident))
                 > Math.max(budget.limitBytes() / MOST_SHARE, context.tuning().snapshotHeapBytes());
-    long spareBytes = budget.freeBytes() - budget.shares().mappedBytes() - awaitedBytes;
+    long spareBytes = budget.unusedBytes() - awaitedBytes;
     long allowedBytes =
         Math.max(Math.max(budget.retiredBytes(), leastBytes()), spareBytes / 2 + residentBytes / 2);
     if (!isWriting && residentBytes > allowedBytes) {

@@ -29,6 +29,7 @@ import tessera.store.file.DataFile;
 import tessera.store.file.FileLease;
 import tessera.store.file.FileOutput;
 import tessera.store.manifest.Manifest;
+import tessera.store.merge.MergeScratch;
 import tessera.store.merge.Reindexer;
 import tessera.store.merge.SpilledRuns;
 import tessera.store.part.Blob;
@@ -164,19 +165,29 @@ final class BulkSegmentBuilder {
             ofShares.stream().flatMap(each -> each.second.stream()).toList());
     if (runs.first.isEmpty()) {
       finish(null);
-    } else {
-      context
-          .jobs()
-          .run(Lane.MERGE, List.of(), () -> write(runs, output), this::finish, this::fail);
+      return;
     }
+    long inputBytes =
+        runs.first.stream().mapToLong(run -> run.segment().bytes().file().byteSize()).sum();
+    MergeScratch work;
+    try {
+      work = new MergeScratch(context, inputBytes, cancelled);
+    } catch (DiskFullException full) {
+      fail(full);
+      return;
+    }
+    cleanups.add(work::release);
+    context
+        .jobs()
+        .run(Lane.MERGE, List.of(), () -> write(runs, output, work), this::finish, this::fail);
   }
 
-  private PrebuiltSegment write(Runs runs, FileOutput out) throws IOException {
-    int size = SegmentMerger.merge(runs.first, base.schema(), format(), out, scratch).size();
+  private PrebuiltSegment write(Runs runs, FileOutput out, MergeScratch work) throws IOException {
+    int size = SegmentMerger.merge(runs.first, base.schema(), format(), out, scratch, work).size();
     Schema next = base.nextSchema();
     if (next != null) {
       long firstBytes = out.written().lengthBytes();
-      SegmentMerger.merge(runs.second, next, format(), out, scratch);
+      SegmentMerger.merge(runs.second, next, format(), out, scratch, work);
       SchemaEditions.finish(out, firstBytes, base.schema(), next);
     }
     StoredSegment.writeTrailer(out, size, IntStream.empty(), PatchSet.EMPTY);
