@@ -150,6 +150,27 @@ class BudgetsTest extends ServerFixture {
   }
 
   @Test
+  void besideAnUnreadAnswerOneOfAnySizeIsWholeOrRefused() throws IOException {
+    restart(new HttpLimits(10, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
+    stockLargeListings();
+    try (Wire unread = connect()) {
+      assertThat(unread.send(Wire.request("POST /v1/search", LARGE_PAGE)).head().status())
+          .isEqualTo(200);
+      List<Integer> statuses = new ArrayList<>();
+      for (int limit = 26; limit <= 36; limit++) {
+        try (Wire wire = connect()) {
+          String page = "{\"limit\": " + limit + "}";
+          Wire.Head head =
+              wire.send(Wire.request("POST /v1/search", page, "Connection: close")).head();
+          assertThat(wire.rest().stripTrailing()).as("the end of %d hits", limit).endsWith("}");
+          statuses.add(head.status());
+        }
+      }
+      assertThat(statuses).containsOnly(200, 429);
+    }
+  }
+
+  @Test
   void anAnswerThatProvedTooLargeGivesBackItsRoomWithRequestsBehindIt() throws IOException {
     restart(new HttpLimits(10, 1 << 20, AMPLE, AMPLE, AMPLE), ReadLimits.DEFAULT);
     stockLargeListings();

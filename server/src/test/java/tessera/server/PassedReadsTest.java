@@ -1,5 +1,6 @@
 package tessera.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +32,8 @@ import tessera.cluster.secrets.Certificates;
 import tessera.cluster.secrets.KeyLimits;
 import tessera.cluster.secrets.Secrets;
 import tessera.cluster.secrets.SecretsFile;
+import tessera.server.http.HttpLimits;
+import tessera.server.read.ReadLimits;
 import tessera.store.id.Token;
 import tools.jackson.databind.JsonNode;
 
@@ -106,6 +110,28 @@ class PassedReadsTest extends ServerFixture {
 
     assertProblem(client.search("{}"), 503, "lagging", "trails");
     assertProblem(client.export("{}").refusal().orElseThrow(), 503, "lagging", "trails");
+  }
+
+  @Test
+  void anAnswerForWhichThereIsNoRoomIsRefusedUnread() throws Exception {
+    Duration ample = Duration.ofMinutes(1);
+    restart(new HttpLimits(10, 1 << 20, ample, ample, ample), ReadLimits.DEFAULT);
+    byte[] head = "HTTP/1.1 200 OK\r\nContent-Length: 40000000\r\n\r\n{".getBytes(ISO_8859_1);
+    try (var other = new ServerSocket(0, 2, LOOPBACK);
+        Wire first = connect();
+        Wire second = connect()) {
+      passTo(List.of("127.0.0.1:" + other.getLocalPort()), List.of());
+      first.send(Wire.request("GET /v1/search", ""));
+      try (Socket begun = other.accept()) {
+        begun.getOutputStream().write(head);
+        await("its room to be taken", () -> server.held().get("answer bytes") >= 40_000_000);
+        second.send(Wire.request("GET /v1/search", ""));
+        try (Socket next = other.accept()) {
+          next.getOutputStream().write(head);
+          assertProblem(second.reply(), 429, "overloaded", "large answers");
+        }
+      }
+    }
   }
 
   @Test

@@ -36,7 +36,40 @@ class SearchMemoryTest extends ServerFixture {
   void garbageIsNoReasonToRefuse() throws IOException {
     liveBytes.set(HEAP_BYTES / 4 * 3);
     ok(client.search(LARGE));
-    assertThat(export()).contains("\"done\":true");
+    assertThat(export(LARGE)).contains("\"done\":true");
+  }
+
+  @Test
+  void anExportIsNotChargedForTheTextThatItHasRead() throws IOException {
+    String line = "{\"put\":{\"id\":\"n%d\",\"title\":\"table lamp with a %<d watt bulb\"}}\n";
+    for (int first = 0; first < 30_000; first += 10_000) {
+      service.commit(
+          IntStream.range(first, first + 10_000)
+              .mapToObj(line::formatted)
+              .collect(Collectors.joining()));
+    }
+    searchMemory = new SearchMemory(new HeapBudget(4 * HEAP_BYTES), liveBytes::get);
+    restart(HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+    String lamps = "{\"filter\":{\"title\":{\"%s\":\"%s\"}},\"fields\":[\"id\"]}";
+    // The first loads classes, which is no export's own.
+    assertThat(export(lamps.formatted("phrase", "a 7 watt"))).contains("\"done\":true");
+
+    liveBytes.set(4 * HEAP_BYTES);
+    assertThat(export(lamps.formatted("words", "lamp"))).contains("\"count\":30000");
+    assertThat(export(lamps.formatted("phrase", "table lamp"))).contains("\"count\":30000");
+  }
+
+  @Test
+  void anExportThatHasBegunWaitsForMemory() throws IOException {
+    AtomicLong looks = new AtomicLong();
+    searchMemory =
+        new SearchMemory(
+            new HeapBudget(HEAP_BYTES),
+            () -> looks.incrementAndGet() == 2 || looks.get() == 4 ? HEAP_BYTES : 0);
+    restart(HttpLimits.DEFAULT, ReadLimits.DEFAULT);
+
+    assertThat(export(LARGE)).contains("{\"done\":true,\"count\":2000}");
+    assertThat(looks.get()).isGreaterThan(4);
   }
 
   @Test
@@ -46,7 +79,7 @@ class SearchMemoryTest extends ServerFixture {
     String several = "{\"searches\":[" + LARGE + "," + LARGE + "]}";
     assertProblem(call("POST /v1/searches", several), 429, "overloaded", "memory");
     liveBytes.set(HEAP_BYTES / 2);
-    assertThat(export()).contains("too little memory").doesNotContain("\"done\"");
+    assertThat(export(LARGE)).contains("too little memory").doesNotContain("\"done\"");
   }
 
   @Test
@@ -75,9 +108,9 @@ class SearchMemoryTest extends ServerFixture {
     assertThat(answer.json().path("hits")).hasSize(40);
   }
 
-  private String export() throws IOException {
+  private String export(String body) throws IOException {
     try (Wire wire = connect()) {
-      return wire.send(Wire.request("POST /v1/export", LARGE, "Connection: close")).rest();
+      return wire.send(Wire.request("POST /v1/export", body, "Connection: close")).rest();
     }
   }
 }

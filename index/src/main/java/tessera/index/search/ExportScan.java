@@ -8,7 +8,6 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tessera.index.SearchContext;
 import tessera.index.listing.MisfitFinder;
-import tessera.index.memory.AllocationMeter;
 import tessera.index.search.collect.Hit;
 import tessera.index.search.collect.RankMerge;
 import tessera.index.search.fuzzy.Census;
@@ -46,8 +45,7 @@ public final class ExportScan {
   private final Census census;
   private final SearchContext context;
 
-  /** Runs while the plans are made or read, which is when they grow. */
-  private AllocationMeter plans = new AllocationMeter();
+  private PlanMeter plans = new PlanMeter(batch);
 
   private @Nullable SearchAfter after;
   private SegmentAccess access;
@@ -96,9 +94,8 @@ public final class ExportScan {
       confirm();
     }
     if (merge == null) {
-      plans = AllocationMeter.started();
-      merge = plan();
-      plans.stop();
+      plans = new PlanMeter(batch);
+      merge = plans.making(this::plan);
     }
     if (merge.isDone()) {
       return Step.DONE;
@@ -154,7 +151,7 @@ public final class ExportScan {
     return Optional.ofNullable(last == null ? after : last.searchAfter(request.fingerprint));
   }
 
-  /** No less than what its plans and its last listing take of the heap. */
+  /** About what its plans and its last listing take of the heap. */
   public long heldBytes() {
     return plans.bytes() + stored.bytes().length;
   }
@@ -164,18 +161,9 @@ public final class ExportScan {
     for (Matches matches :
         MatchTiers.of(view.with(access.segments()), request.query, null, census, batch, context)
             .all()) {
-      lanes.add(new RankMerge.Lane(matches.plan, metered(sliced(matches.plan)), after));
+      lanes.add(new RankMerge.Lane(matches.plan, plans.reading(sliced(matches.plan)), after));
     }
     return new RankMerge(lanes, batch);
-  }
-
-  private RankMerge.Source metered(RankMerge.Source source) {
-    return (from, to, want, into) -> {
-      plans.start();
-      int next = source.read(from, to, want, into);
-      plans.stop();
-      return next;
-    };
   }
 
   /** The slice is taken last, so that every part agrees on which listings match. */

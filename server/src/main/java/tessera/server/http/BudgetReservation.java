@@ -19,7 +19,8 @@ final class BudgetReservation {
     if (bytes > heldBytes && !budgetBytes.tryAcquire(bytes - heldBytes)) {
       return false;
     }
-    if (budget.drawsFromPool() && !heap.resize(bytes)) {
+    if ((bytes > heldBytes && budget.availableBytes() < budget.keptBytes().applyAsInt(bytes))
+        || (budget.drawsFromPool() && !heap.resize(bytes))) {
       budgetBytes.release(bytes - heldBytes);
       return false;
     }

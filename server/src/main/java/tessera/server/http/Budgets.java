@@ -2,6 +2,7 @@ package tessera.server.http;
 
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The memory that all of a server's requests share, as {@link HttpLimits} describes it. Each kind
@@ -9,7 +10,14 @@ import java.util.concurrent.Semaphore;
  */
 record Budgets(
     Share headBytes, Share bodyBytes, Share slowBodyBytes, Share argumentBytes, Share answerBytes) {
-  record Share(Semaphore freeBytes, boolean drawsFromPool) {
+  /**
+   * @param keptBytes how much a request of some size must leave free, for smaller ones
+   */
+  record Share(Semaphore freeBytes, boolean drawsFromPool, IntUnaryOperator keptBytes) {
+    Share(Semaphore freeBytes, boolean drawsFromPool) {
+      this(freeBytes, drawsFromPool, _ -> 0);
+    }
+
     int availableBytes() {
       return freeBytes.availablePermits();
     }
@@ -22,7 +30,7 @@ record Budgets(
         new Share(new Semaphore(limits.bodyBytes()), true),
         new Share(new Semaphore(limits.slowBodyBytes()), false),
         new Share(new Semaphore(limits.argumentBytes()), true),
-        new Share(new Semaphore(limits.answerBytes()), false));
+        new Share(new Semaphore(limits.allAnswerBytes()), false, limits::keptForSmallerAnswers));
   }
 
   Map<String, Long> heldBytes(HttpLimits limits) {
@@ -31,6 +39,6 @@ record Budgets(
         "body bytes", (long) limits.bodyBytes() - bodyBytes.availableBytes(),
         "slow body bytes", (long) limits.slowBodyBytes() - slowBodyBytes.availableBytes(),
         "argument bytes", (long) limits.argumentBytes() - argumentBytes.availableBytes(),
-        "answer bytes", (long) limits.answerBytes() - answerBytes.availableBytes());
+        "answer bytes", (long) limits.allAnswerBytes() - answerBytes.availableBytes());
   }
 }

@@ -53,7 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int PIECE_BYTES = 256 << 10;
 
   /** Answers wait for the end of the loop's round, to be sent together, until they pass this. */
-  private static final int GATHERED_BYTES = 32 << 10;
+  static final int GATHERED_BYTES = 32 << 10;
 
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
 
@@ -477,7 +477,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       deadline.start(limits.stall(), Math.min(gatheredBytes, PIECE_BYTES));
     }
     if (!exchange.holdUntil(sent, gatheredBytes)) {
-      // Its client is not keeping up, and others like it have all the room.
+      // It is small or that of a change, its client is not keeping up, and others have the room.
       var _ = channel.close();
     }
     gatheredBytes = 0;

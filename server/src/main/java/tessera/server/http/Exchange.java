@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cluster.api.Caller;
 import tessera.cluster.secrets.ApiKey;
 import tessera.index.Refusal;
+import tessera.index.memory.HeapPool;
 
 /** One request, and the means to answer it once. Tasks run on its event loop. */
 public final class Exchange implements Requester {
@@ -31,6 +32,9 @@ public final class Exchange implements Requester {
       Problem.of(OVERLOADED, "this node is sent more reads than it can answer").toResponse();
 
   private static final long SLOW_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final Problem NO_ROOM =
+      Problem.of(OVERLOADED, "this node is holding too many large answers");
 
   /** It takes about a millisecond, for which the loop's other shoppers wait. */
   private static final int MOST_COMPRESSED_ON_A_LOOP = 128 << 10;
@@ -45,6 +49,7 @@ public final class Exchange implements Requester {
   private final int pausesBefore;
   private final long startNanos = System.nanoTime();
   private volatile boolean tellsTime;
+  private volatile boolean isChange;
   private boolean isAnswered;
   private volatile @Nullable ApiKey key;
   private volatile @Nullable String allowedOrigin;
@@ -187,6 +192,7 @@ public final class Exchange implements Requester {
    * @param settling how long to wait for the news that the client has left
    */
   public void change(Duration settling, Consumer<Caller> handler) {
+    isChange = true;
     tellsTime = head.headers().contains(NodeClock.DEADLINES);
     var client = new WaitingClient(connection, pausesBefore, this, settling);
     client.refusalIfOverdue().ifPresentOrElse(this::respond, () -> handler.accept(client));
@@ -214,15 +220,13 @@ public final class Exchange implements Requester {
   @Override
   public void reserveAnswer(int bytes) {
     if (!answer.resize(bytes)) {
-      throw OVERLOADED.because("this node is holding too many large answers");
+      throw OVERLOADED.because(NO_ROOM.detail());
     }
   }
 
   @Override
   public void respond(Response response) {
-    ResponseHead.Persistence persistence = persistence();
     String code = response.code();
-    boolean withBody = !head.method().equals(HttpMethod.HEAD);
     UnaryOperator<Response> change = edit;
     Response edited =
         change != null && code.equals(Response.OK) ? change.apply(response) : response;
@@ -231,9 +235,28 @@ public final class Exchange implements Requester {
     if (origin != null) {
       sent = sent.withHeader("access-control-allow-origin", origin).withHeader("vary", "origin");
     }
-    if (isWorthCompressing(sent) && takesGzip()) {
-      sent = sent.gzipped();
+    if (!isWorthCompressing(sent) || !takesGzip()) {
+      send(sent);
+    } else if (sent.length() <= MOST_COMPRESSED_ON_A_LOOP) {
+      send(sent.gzipped());
+    } else {
+      try (HeapPool.Account heap = HeapPool.OF_THIS_JVM.open()) {
+        send(heap.resize(Gzip.mostBytes(sent.length())) ? sent.gzipped() : sent);
+      }
     }
+  }
+
+  /** Its room is taken before its first byte leaves. A change has been made, and must be told. */
+  private void send(Response sent) {
+    if (sent.length() > Connection.GATHERED_BYTES
+        && !answer.resize(sent.encodedBytes() + Connection.GATHERED_BYTES)
+        && !isChange) {
+      respond(NO_ROOM.toResponse());
+      return;
+    }
+    ResponseHead.Persistence persistence = persistence();
+    String code = sent.code();
+    boolean withBody = !head.method().equals(HttpMethod.HEAD);
     ByteBuf encoded =
         sent.encode(connection.allocator(), persistence, withBody, System.nanoTime() - startNanos);
     if (connection.loop().inEventLoop()) {

@@ -2,8 +2,8 @@ package tessera.server.http;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
@@ -31,26 +31,33 @@ final class Gzip {
     return codings.stream().anyMatch(ACCEPTED.asMatchPredicate());
   }
 
-  static byte[] whole(byte[] bytes, int length) {
+  /** The most that {@link #whole} allocates, since no deflater makes more of any bytes. */
+  static int mostBytes(int length) {
+    return length + length / 8 + length / 64 + 64;
+  }
+
+  /** It is the part of the result before its position. */
+  static ByteBuffer whole(byte[] bytes, int length) {
     var gzip = new Gzip();
     gzip.count(bytes, length);
-    var out = new ByteArrayOutputStream();
-    List.of(HEADER, deflate(bytes, length), gzip.trailer()).forEach(out::writeBytes);
-    return out.toByteArray();
+    ByteBuffer out = ByteBuffer.allocate(mostBytes(length)).put(HEADER);
+    return deflate(bytes, length, out).put(gzip.trailer());
   }
 
   /** Blocks that can be read as soon as they have arrived, and that may follow any others. */
   static byte[] deflate(byte[] bytes, int length) {
+    ByteBuffer out = deflate(bytes, length, ByteBuffer.allocate(mostBytes(length)));
+    return Arrays.copyOf(out.array(), out.position());
+  }
+
+  private static ByteBuffer deflate(byte[] bytes, int length, ByteBuffer out) {
     try (var deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true)) {
       deflater.setInput(bytes, 0, length);
-      var out = new ByteArrayOutputStream();
-      byte[] room = new byte[Math.min(length + 64, 64 << 10)];
-      int made;
-      do {
-        made = deflater.deflate(room, 0, room.length, Deflater.SYNC_FLUSH);
-        out.write(room, 0, made);
-      } while (made == room.length);
-      return out.toByteArray();
+      deflater.deflate(out, Deflater.SYNC_FLUSH);
+      if (!out.hasRemaining()) {
+        throw new IllegalStateException(length + " bytes were deflated to more than they can be");
+      }
+      return out;
     }
   }
 

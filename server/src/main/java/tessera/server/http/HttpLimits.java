@@ -54,7 +54,17 @@ public record HttpLimits(
   }
 
   /** The memory of all large answers being made, and of all answers that wait for their clients. */
-  int answerBytes() {
+  int allAnswerBytes() {
+    return largeAnswerBytes() + keptForSmallerAnswers(Integer.MAX_VALUE);
+  }
+
+  /** Or slow readers of large answers would leave no room for a shopper's page. */
+  int keptForSmallerAnswers(int answerBytes) {
+    int steps = answerBytes > 1 << 20 ? 2 : answerBytes > 256 << 10 ? 1 : 0;
+    return largeAnswerBytes() / 8 * steps;
+  }
+
+  private int largeAnswerBytes() {
     return Math.max(bodyBytes, HeapBudget.LARGEST_ANSWER_BYTES);
   }
 

@@ -2,6 +2,7 @@ package tessera.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
@@ -45,8 +46,8 @@ public final class Response {
   }
 
   Response gzipped() {
-    byte[] packed = Gzip.whole(bytes, length);
-    return new Response(head.gzipped(), code, packed, packed.length);
+    ByteBuffer packed = Gzip.whole(bytes, length);
+    return new Response(head.gzipped(), code, packed.array(), packed.position());
   }
 
   public int length() {
@@ -55,6 +56,11 @@ public final class Response {
 
   public byte[] copyOfBody() {
     return Arrays.copyOf(bytes, length);
+  }
+
+  /** The most that {@link #encode} gives. */
+  int encodedBytes() {
+    return head.maxBytes() + length;
   }
 
   /** Either {@code ok} or a problem's code. */

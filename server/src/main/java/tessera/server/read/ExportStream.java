@@ -2,6 +2,7 @@ package tessera.server.read;
 
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import tessera.index.Json;
@@ -17,6 +18,9 @@ import tessera.server.http.ResponseStream;
 final class ExportStream {
   /** How often a blocked export looks whether its snapshot was revoked. */
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(50);
+
+  /** How long one that has begun waits for memory, before it is cut. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private enum State {
     BETWEEN_SLICES,
@@ -39,6 +43,10 @@ final class ExportStream {
   private @Nullable Running running;
   private PinnedRead read;
   private State state = State.BETWEEN_SLICES;
+  private boolean lacksMemory;
+
+  /** When it first lacked memory for the present slice. */
+  private OptionalLong waitingSinceNanos = OptionalLong.empty();
 
   /**
    * @param requestBytes what the parsed request takes of the heap
@@ -85,8 +93,10 @@ final class ExportStream {
 
   /** Whichever thread has the export calls it. */
   private void coverMemory() {
+    lacksMemory = true;
     memory.cover(requestBytes + lines.heldBytes());
     memory.coverReplies(lines.replyBytes());
+    lacksMemory = false;
   }
 
   private void proceed() {
@@ -103,11 +113,14 @@ final class ExportStream {
       return;
     }
     try {
+      lacksMemory = false;
       read.check();
       coverMemory();
       if (hasRoom) {
         pool.execute(this::produce);
         state = State.ON_THE_POOL;
+      } else {
+        waitingSinceNanos = OptionalLong.empty();
       }
     } catch (Throwable failure) {
       interrupt(failure);
@@ -143,6 +156,7 @@ final class ExportStream {
       return;
     }
     lines.markSent();
+    waitingSinceNanos = OptionalLong.empty();
     if (lines.isDone()) {
       end();
       read.release();
@@ -168,9 +182,19 @@ final class ExportStream {
       state = State.RENEWING_PIN;
       lines.rewind();
       read.renew(this::resume, this::cut);
+    } else if (lacksMemory && mayWait()) {
+      // That drops its plans, and the watch has it try again.
+      state = State.BETWEEN_SLICES;
+      lines.rewind();
     } else {
       cut(read.fail(failure));
     }
+  }
+
+  private boolean mayWait() {
+    long sinceNanos = waitingSinceNanos.orElse(System.nanoTime());
+    waitingSinceNanos = OptionalLong.of(sinceNanos);
+    return System.nanoTime() - sinceNanos < PATIENCE.toNanos();
   }
 
   private void resume(PinnedRead renewed) {

@@ -7,9 +7,11 @@ import static tessera.index.Refusal.Code.TOO_STALE;
 
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -26,6 +28,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import tessera.index.Json;
+import tessera.index.memory.HeapBudget;
+import tessera.index.memory.HeapPool;
 import tessera.server.http.Exchange;
 import tessera.server.http.Problem;
 import tessera.server.http.Response;
@@ -107,12 +111,28 @@ final class PassedRead {
         stream(node, opening, lines);
         return Optional.empty();
       }
-      return relay(sent.get().statusCode(), body.readAllBytes());
+      try (HeapPool.Account heap = HeapPool.OF_THIS_JVM.open()) {
+        return relay(sent.get().statusCode(), whole(sent.get().headers(), body, heap));
+      }
     } catch (IOException | ExecutionException | CancellationException | JacksonException failure) {
       return Optional.of(brokenOff(node, failure));
     } finally {
       watch.cancel(false);
     }
+  }
+
+  /** Takes the room first, and throws {@code overloaded} if there is none. */
+  private byte[] whole(HttpHeaders headers, InputStream body, HeapPool.Account heap)
+      throws IOException {
+    long length = headers.firstValueAsLong("content-length").orElse(Long.MAX_VALUE);
+    if (length > HeapBudget.LARGEST_ANSWER_BYTES) {
+      throw new IOException("its answer gives no length that an answer can have");
+    }
+    exchange.reserveAnswer((int) length);
+    heap.cover(length);
+    byte[] bytes = new byte[(int) length];
+    new DataInputStream(body).readFully(bytes);
+    return bytes;
   }
 
   private void endIfHopeless(String node, CompletableFuture<HttpResponse<InputStream>> sent) {
@@ -141,7 +161,7 @@ final class PassedRead {
       return Optional.of(BEHIND);
     }
     if (status == 200) {
-      exchange.reserveAnswer(body.length);
+
       exchange.respond(Response.json(body, body.length));
       return Optional.empty();
     }
@@ -179,6 +199,7 @@ final class PassedRead {
   }
 
   private void stream(String node, byte[] opening, InputStream lines) throws InterruptedException {
+    exchange.reserveAnswer(0); // An earlier node's answer may have been passed over.
     var changes = new Semaphore(0);
     ResponseStream out = onLoop(() -> exchange.stream(LINES, changes::release));
     Runnable ending = out::finish;

@@ -14,9 +14,12 @@ import tessera.index.memory.HeapPool;
  *
  * <p>Much of that may be garbage, so one that outgrows the budget is not refused for it. It goes on
  * with a loan, which is called in once the collector finds the heap half full, and clearly fuller
- * than it has been during that work.
+ * than it has been during that work. A loan ends when the budget has room again.
  */
 public final class SearchMemory {
+  /** Stopping a read that takes no more of the budget than this would free next to nothing. */
+  private static final int ASSURED_SHARE = 64;
+
   private final HeapBudget budget;
   private final LongSupplier liveHeapBytes;
   private final AtomicLong takenBytes = new AtomicLong();
@@ -56,6 +59,10 @@ public final class SearchMemory {
       }
       long liveBytes = liveHeapBytes.getAsLong();
       leastLiveBytes = Math.min(leastLiveBytes, liveBytes);
+      if (isOnLoan && takenBytes.get() + bytes <= budget.searchBytes()) {
+        isOnLoan = false;
+        leastLiveBytes = liveBytes;
+      }
       if (!isOnLoan) {
         long allBytes = takenBytes.addAndGet(bytes - chargedBytes);
         isOnLoan = bytes > chargedBytes && allBytes > budget.searchBytes();
@@ -63,7 +70,7 @@ public final class SearchMemory {
       }
       if (isOnLoan) {
         leaveBudget();
-        if (isCalledIn(liveBytes)) {
+        if (bytes > budget.searchBytes() / ASSURED_SHARE && isCalledIn(liveBytes)) {
           throw OVERLOADED.because("this node has too little memory free for so large a read");
         }
       }

@@ -81,6 +81,11 @@ public final class DocBatch {
     return aside;
   }
 
+  /** How much its tests of stored text have allocated and dropped. */
+  public long garbageBytes() {
+    return text == null ? 0 : text.garbage.bytes();
+  }
+
   TextTester text() {
     if (text == null) {
       text = new TextTester();

@@ -5,6 +5,7 @@ import org.apache.lucene.util.BytesRef;
 import tessera.index.SearchContext;
 import tessera.index.listing.StoredText;
 import tessera.index.listing.TextPresence;
+import tessera.index.memory.AllocationMeter;
 import tessera.index.segment.ListingReader;
 import tessera.index.segment.LiveSegment;
 
@@ -18,6 +19,9 @@ final class TextTester {
 
   private final ListingReader listings = new ListingReader();
 
+  /** Nothing that a test allocates outlives it, but for those buffers. */
+  final AllocationMeter garbage = new AllocationMeter();
+
   /** As {@link DocFilter#keep}, by a test of a listing as its segment has it. */
   int keep(
       LiveSegment live, Predicate<BytesRef> test, int[] docs, int count, SearchContext context) {
@@ -26,10 +30,15 @@ final class TextTester {
       listings.add(live, docs[i]);
     }
     int kept = 0;
-    for (int i = 0; listings.next(); i++) {
-      context.check();
-      docs[kept] = docs[i];
-      kept += test.test(listings.written()) ? 1 : 0;
+    garbage.start();
+    try {
+      for (int i = 0; listings.next(); i++) {
+        context.check();
+        docs[kept] = docs[i];
+        kept += test.test(listings.written()) ? 1 : 0;
+      }
+    } finally {
+      garbage.stop();
     }
     listings.clear();
     return kept;
