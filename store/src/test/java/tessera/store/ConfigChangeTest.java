@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
@@ -14,6 +18,7 @@ import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
 import tessera.store.config.Limits;
+import tessera.store.write.WriteOutcome;
 
 class ConfigChangeTest {
   @Test
@@ -27,6 +32,25 @@ class ConfigChangeTest {
 
     assertThatThrownBy(() -> new ConfigChange.Reindex("{\"analysis\": 1}").applyTo(retyping, 1))
         .hasMessageContaining("needs analysis 2");
+  }
+
+  @Test
+  void aChangeThatMeetsABugIsRefusedAndHoldsItsPlace(@TempDir Path directory) {
+    try (Rig rig = new Rig(directory).lead()) {
+      List<WriteOutcome> outcomes = new ArrayList<>();
+      // No node passes this on, so nothing that parses it expects it.
+      var faulty = new ConfigChange.SetRanking(new TreeMap<>(Map.of("presets.a", "7")), null);
+      var sound = new ConfigChange.SetRanking(new TreeMap<>(Map.of("presets.b", "{}")), null);
+      rig.writer.reconfigure(faulty, outcomes::add);
+      rig.writer.reconfigure(sound, outcomes::add);
+      assertThat(rig.store.log().last()).isEqualTo(rig.store.log().committed());
+      long laterSeq = rig.save(Rig.put("a", 1)).seq();
+
+      assertThat(((WriteOutcome.Refused) outcomes.getFirst()).detail()).contains("met a bug");
+      assertThat(((WriteOutcome.Saved) outcomes.getLast()).token().seq()).isEqualTo(laterSeq - 1);
+      assertThat(rig.store.config().orElseThrow().storedRanking().entries())
+          .containsOnlyKeys("presets.b");
+    }
   }
 
   @Test

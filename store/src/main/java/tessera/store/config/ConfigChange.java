@@ -24,11 +24,19 @@ import tessera.index.vector.Codebook;
  */
 public sealed interface ConfigChange {
   /**
-   * The changed configuration, or a {@link tessera.index.Refusal}. Runs on the loop.
+   * The changed configuration, or a {@link tessera.index.Refusal}. A pure function.
    *
    * @param nextSeq the seq that the change takes if it alters answers
    */
   Config applyTo(Config config, long nextSeq);
+
+  /** Whether applying it parses anything, which the primary's loop must not. */
+  default boolean parses() {
+    return switch (this) {
+      case AddFields _, Reindex _, SetCodebook _, SetRanking _ -> true;
+      case RaiseFormats _, CancelFields _, SetSynonyms _, RefuseLimits _, SetLimits _ -> false;
+    };
+  }
 
   /** Why a node must not pass it on yet: the previous release's primary could not read it. */
   default Optional<Refusal> objectionIn(Formats formats) {

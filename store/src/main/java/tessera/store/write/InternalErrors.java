@@ -16,7 +16,13 @@ public final class InternalErrors {
   private InternalErrors() {}
 
   public static Refusal refusalFor(Exception bug) {
-    LOG.error("A batch met a bug, and is refused", bug);
-    return INVALID_REQUEST.because("the batch met a bug in Tessera: " + bug.getClass().getName());
+    return refusalFor("batch", bug);
+  }
+
+  /** The same for another kind of request, which is named so. */
+  public static Refusal refusalFor(String request, Exception bug) {
+    LOG.error("A {} met a bug, and is refused", request, bug);
+    return INVALID_REQUEST.because(
+        "the %s met a bug in Tessera: %s".formatted(request, bug.getClass().getName()));
   }
 }

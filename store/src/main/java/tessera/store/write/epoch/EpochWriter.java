@@ -101,7 +101,8 @@ public final class EpochWriter extends LogWriter {
             clusterId,
             () -> servedMillis,
             this::reindexReport,
-            flusher::configure);
+            flusher::configure,
+            this::advance);
     this.settlements =
         new KeySettlements(context, tail, clusterId, this::keptMillisOf, this::advance);
     this.offsets = new OffsetWriter(context, tail, clusterId);
@@ -355,7 +356,7 @@ public final class EpochWriter extends LogWriter {
       case WriteQueue.Plain _ -> flusher.flushIfDue();
       case WriteQueue.Bulk(BulkTask task) -> bulk.flush(task);
       case WriteQueue.Outdated _ -> reparser.start();
-      case WriteQueue.Configure _ -> {} // Those that came first have been logged.
+      case WriteQueue.Configure _ -> {} // It is being checked.
       case null -> {}
     }
   }

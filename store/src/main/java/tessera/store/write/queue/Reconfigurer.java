@@ -57,10 +57,12 @@ public final class Reconfigurer {
   private final BiFunction<Config, Optional<Part>, Edit> editFor;
   private final WriteQueue queue;
   private final CommitWaiters logged;
+  private final ChangeChecker checker;
   private OptionalLong exhaustedSince = OptionalLong.empty();
   private @Nullable PendingLag awaitedLag;
   private long awaitedSinceNanos;
 
+  /** {@code onChecked} runs when {@link #logQueued} can go on. */
   public Reconfigurer(
       StoreContext context,
       LogTail tail,
@@ -68,7 +70,9 @@ public final class Reconfigurer {
       long clusterId,
       LongSupplier servedMillis,
       Supplier<ReindexReport> reindex,
-      BiFunction<Config, Optional<Part>, Edit> editFor) {
+      BiFunction<Config, Optional<Part>, Edit> editFor,
+      Runnable onChecked) {
+    this.checker = new ChangeChecker(context.jobs(), onChecked);
     this.editFor = editFor;
     this.servedMillis = servedMillis;
     this.reindex = reindex;
@@ -94,8 +98,12 @@ public final class Reconfigurer {
     giveUpNextSchemaIfItLacksRoom();
     logLagLimitOnceItBinds();
     while (tail.isSound() && queue.first() instanceof WriteQueue.Configure next) {
+      Optional<Supplier<Config>> outcome = checker.outcomeOf(next.change(), tail.staged());
+      if (outcome.isEmpty()) {
+        break;
+      }
       queue.removeFirst();
-      logOnce(next);
+      logOnce(next, outcome.get());
     }
     release();
   }
@@ -181,12 +189,15 @@ public final class Reconfigurer {
       LOG.error(
           "Giving up the change of the schema, whose index does not fit the disk or the heap. Add space, or see to the listing that the last error names, and ask for it again");
       exhaustedSince = OptionalLong.empty();
-      logOnce(new WriteQueue.Configure(new ConfigChange.CancelFields(), null, _ -> {}));
+      var cancel = new ConfigChange.CancelFields();
+      logOnce(
+          new WriteQueue.Configure(cancel, null, _ -> {}),
+          checker.outcomeOf(cancel, tail.staged()).orElseThrow());
     }
   }
 
   /** A repeat gets the first answer. */
-  private void logOnce(WriteQueue.Configure next) {
+  private void logOnce(WriteQueue.Configure next, Supplier<Config> outcome) {
     IdempotencyKey key = next.key();
     long digest = IdempotencyKey.digest(next.change().toString().getBytes(UTF_8));
     Receipt first;
@@ -201,7 +212,7 @@ public final class Reconfigurer {
       return;
     }
     if (first == null) {
-      log(next, key, digest);
+      log(next, outcome, key, digest);
     } else if (first.isFor(digest)) {
       logged.add(first, /* isRemembered= */ true, next.done());
     } else {
@@ -214,11 +225,15 @@ public final class Reconfigurer {
    * A change that changes nothing, or is refused, is logged all the same: only its commit shows
    * that this node is still the primary, and that no later one has set something else.
    */
-  private void log(WriteQueue.Configure next, @Nullable IdempotencyKey key, long digest) {
+  private void log(
+      WriteQueue.Configure next,
+      Supplier<Config> outcome,
+      @Nullable IdempotencyKey key,
+      long digest) {
     Config config = tail.staged().config();
     Refusal refusal = null;
     try {
-      Config changed = next.change().applyTo(config, tail.staged().seq() + 1);
+      Config changed = outcome.get();
       if (changed.nextSchema() != null && !changed.nextSchema().equals(config.nextSchema())) {
         requireRoom(reindex.get());
       }
