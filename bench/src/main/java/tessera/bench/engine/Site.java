@@ -1,5 +1,9 @@
 package tessera.bench.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
@@ -7,8 +11,10 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.IOUtils;
@@ -22,11 +28,15 @@ public final class Site implements AutoCloseable {
   private static final int FIRST_PORT = 12_000;
   private static final int END_PORT = 32_000;
 
+  private static final int LAST_LINES = 20;
+
   private final Path directory;
   private final Path logs;
   private final Cores cores;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final Thread clearOnExit = new Thread(this::clear);
+  private final List<CompletableFuture<?>> reports = new CopyOnWriteArrayList<>();
+  private volatile boolean isClearing;
   private int nextPort;
 
   /** Makes a directory of its own under {@code scratch}. A first port of 0 is drawn at random. */
@@ -109,10 +119,34 @@ public final class Site implements AutoCloseable {
     builder.environment().put("TESSERA_JAVA_OPTS", javaOptions);
     Process process = builder.start();
     processes.add(process);
+    reports.add(process.onExit().thenAccept(ended -> report(name, ended)));
     return process;
   }
 
+  /** Keeps with the logs the status of a process that has failed, and shows why at once. */
+  private void report(String name, Process ended) {
+    if (isClearing || ended.exitValue() == 0) {
+      return;
+    }
+    String line = "%s ended at %s with status %d".formatted(name, Instant.now(), ended.exitValue());
+    try {
+      Files.writeString(logs.resolve("ended.txt"), line + "\n", CREATE, APPEND);
+      List<String> log = Files.readAllLines(logs.resolve(name + ".log"), ISO_8859_1);
+      List<String> last = log.subList(Math.max(0, log.size() - LAST_LINES), log.size());
+      System.err.println(line + ". Its log ends:\n" + String.join("\n", last));
+    } catch (IOException e) {
+      System.err.println(line + ", and its log cannot be read: " + e.getMessage());
+    }
+  }
+
   private void clear() {
+    // One that has only just ended may be why the run is over.
+    for (int i = 0; i < reports.size(); i++) {
+      if (!processes.get(i).isAlive()) {
+        var _ = reports.get(i).join();
+      }
+    }
+    isClearing = true;
     processes.forEach(Process::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
     try {

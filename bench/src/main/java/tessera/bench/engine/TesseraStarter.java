@@ -1,16 +1,23 @@
 package tessera.bench.engine;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import tessera.bench.cluster.Security;
 import tessera.bench.engine.Engine.Server;
 import tessera.bench.http.Http;
 import tessera.bench.http.Request;
 import tessera.index.schema.Schema;
+import tessera.store.env.ThreadLoop;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -29,12 +36,26 @@ public record TesseraStarter(
   private static final int COORDINATORS = 3;
   private static final int PORTS_PER_COORDINATOR = 3;
   private static final int MOST_IN_PRIMARY_GROUP = 4;
+  private static final String INDEX_MEMORY = "--index-memory";
+  private static final long COORDINATOR_BYTES = 256 << 20;
 
   public TesseraEngine start(Http http, Site site) throws IOException, InterruptedException {
     String coordinators = startCoordinators(site, http.security());
+    boolean hasBudget = takesIndexMemory();
     List<Server> nodes = new ArrayList<>();
     int onPrimaryCores = partitions == 1 ? 1 : Math.min(replicas + 1, MOST_IN_PRIMARY_GROUP);
-    for (int i = 0; i < onPrimaryCores + readers(partitions, replicas); i++) {
+    int count = onPrimaryCores + readers(partitions, replicas);
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long indexBytes =
+        indexBytesOfEach(
+            machineBytes
+                - Math.min(Runtime.getRuntime().maxMemory(), machineBytes / 4)
+                - COORDINATORS * COORDINATOR_BYTES,
+            allJavaOptions(),
+            count,
+            partitions == 1 ? count : count - onPrimaryCores);
+    for (int i = 0; i < count; i++) {
       int port = site.ports(2);
       int reader = i - onPrimaryCores;
       List<String> command =
@@ -51,9 +72,12 @@ public record TesseraStarter(
         command.add("--partition=" + (reader < 0 ? "primary" : reader % partitions));
       }
       command.addAll(reader < 0 ? List.of() : replicaOptions);
+      if (hasBudget && command.stream().noneMatch(word -> word.startsWith(INDEX_MEMORY))) {
+        command.add("%s=%dMiB".formatted(INDEX_MEMORY, Math.max(1, indexBytes >> 20)));
+      }
       long pid =
           site.startServer(
-              i, Math.max(0, reader + 1), "-Xmx4g " + javaOptions, http.security().addTo(command));
+              i, Math.max(0, reader + 1), allJavaOptions(), http.security().addTo(command));
       nodes.add(new Server(Site.loopback(port), OptionalLong.of(pid)));
       if (i == 1 && partitions == 1) {
         // Only while there are two is the first node sure to be the primary or its standby.
@@ -69,6 +93,37 @@ public record TesseraStarter(
   /** How many nodes take searches, each on cores of its own. */
   public static int readers(int partitions, int replicas) {
     return partitions == 1 ? replicas : partitions * (replicas + 1);
+  }
+
+  /**
+   * Left to itself, each node would take the machine to be its own.
+   *
+   * @param holders the nodes that hold listings
+   */
+  static long indexBytesOfEach(long sharedBytes, String javaOptions, int nodes, int holders) {
+    MatchResult heap =
+        Pattern.compile("-Xmx(\\d+)([kKmMgG]?)").matcher(javaOptions).results().toList().getLast();
+    int shift =
+        heap.group(2).isEmpty()
+            ? 0
+            : 10 * (1 + "kmg".indexOf(heap.group(2).toLowerCase(Locale.ROOT)));
+    long heapBytes = Long.parseLong(heap.group(1)) << shift;
+    // Many small nodes fill nothing like their heaps.
+    long besideHeapsBytes = Math.max(sharedBytes / 2, sharedBytes - nodes * heapBytes);
+    return ThreadLoop.indexShareOf(besideHeapsBytes / holders);
+  }
+
+  private String allJavaOptions() {
+    return "-Xmx4g " + javaOptions;
+  }
+
+  /** The first releases have no such option. */
+  private boolean takesIndexMemory() throws IOException {
+    Process help =
+        new ProcessBuilder(launcher(), "node", "--help").redirectErrorStream(true).start();
+    try (BufferedReader lines = help.inputReader()) {
+      return lines.readAllAsString().contains(INDEX_MEMORY);
+    }
   }
 
   private String launcher() {
