@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.index.Refusal;
 import tessera.index.io.CorruptDataException;
+import tessera.store.config.Tuning;
 import tessera.store.memory.MemoryUse;
 import tessera.store.read.Snapshot;
 
@@ -103,6 +104,28 @@ class OldJournalsTest {
 
     assertThat(exports).hasSizeBetween(5, ROUNDS - 1);
     exports.forEach(Snapshot::close);
+  }
+
+  @Test
+  void thoseOfSmallSegmentsDoNotLastAsLongAsALargeLogFile(@TempDir Path other) {
+    long limitBytes = 64 << 20;
+    try (Rig wide = new Rig(other)) {
+      wide.loop.indexMemoryBytes = limitBytes;
+      wide.tuning = new Tuning(Rig.SMALL.flushInterval(), 32 << 20, 1 << 20, 4, 8 << 20);
+      wide.schema = Rig.SCHEMA.with(numbered("\"n%d\":{\"type\":\"integer\"}", "{", "}"));
+      wide.restart();
+      wide.lead();
+      String patch = numbered("\"n%d\":7", "{\"patch\":{\"id\":\"k0\",", "}}");
+      for (int round = 0; round < 600; round++) {
+        wide.save(Rig.put("k0", round));
+        wide.save(patch);
+        assertThat(wide.store.storage().memory().privateBytes()).isLessThan(limitBytes);
+      }
+    }
+  }
+
+  private static String numbered(String member, String before, String after) {
+    return IntStream.range(0, 200).mapToObj(member::formatted).collect(joining(",", before, after));
   }
 
   private void patchAll() {

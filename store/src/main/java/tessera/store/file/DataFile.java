@@ -206,6 +206,12 @@ public final class DataFile {
     return Optional.ofNullable(swap).filter(_ -> memory().journals().isSwappedOut());
   }
 
+  /** What its segments' journals take of memory now. */
+  public long journalBytes() {
+    FileMemory own = memory;
+    return own == null ? 0 : own.journalBytes();
+  }
+
   boolean hasMemory() {
     return memory != null;
   }

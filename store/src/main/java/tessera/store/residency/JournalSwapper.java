@@ -68,7 +68,7 @@ public final class JournalSwapper {
       log.commit(log.committed().position().next());
       if (budget.held.bytes() > lookAtBytes) {
         List<DataFile> retired = new ArrayList<>(context.directory().filesWithMemory());
-        retired.removeAll(new HashSet<>(log.committed().files()));
+        log.committed().allSegments().forEach(segment -> retired.remove(segment.extent().file()));
         retired.removeIf(file -> bytesOf(file) == 0 || file.isLeased());
         if (bytesOf(retired) > mostBytes) {
           swapOutNow(retired);
@@ -223,7 +223,7 @@ public final class JournalSwapper {
   }
 
   private static long bytesOf(DataFile file) {
-    return journalsOf(file).isSwappedOut() ? 0 : file.memory().journalBytes();
+    return journalsOf(file).isSwappedOut() ? 0 : file.journalBytes();
   }
 
   private static long bytesOf(Collection<DataFile> files) {

@@ -23,6 +23,8 @@ import tessera.store.read.SnapshotRegistry;
  * it.
  */
 public final class SegmentResidency {
+  private static final long LEAST_LOG_JOURNAL_BYTES = 16 << 20;
+
   private final StoreContext context;
   private final ManifestLog manifestLog;
   private final SnapshotRegistry kept;
@@ -74,6 +76,7 @@ public final class SegmentResidency {
     }
     // Unloading a segment waits for its loading, which the loop must not.
     unwanted.removeIf(bytes -> !bytes.isLoaded() || loader.atWork().contains(bytes));
+    leaveLogFileWithLargeJournals();
     published.refresh();
     unloader.consider(inUse(nextEditions), unwanted, memoryToLoad(awaited));
     swapper.consider(retiredFiles(), memoryToLoad(awaited));
@@ -104,10 +107,23 @@ public final class SegmentResidency {
     swapper.stop();
   }
 
+  /**
+   * The journals of a log file's segments leave memory together, and with many numeric fields they
+   * can be a hundred times its size.
+   */
+  private void leaveLogFileWithLargeJournals() {
+    long mostBytes = Math.max(LEAST_LOG_JOURNAL_BYTES, budget.smallBytes());
+    if (manifestLog.log().files().getLast().journalBytes() > mostBytes) {
+      manifestLog.log().leaveFileOver(0);
+    }
+  }
+
   /** The log's last file may be given more segments at any time. */
   private List<DataFile> retiredFiles() {
-    Set<DataFile> inUse = new HashSet<>(manifestLog.committed().files());
-    inUse.addAll(manifestLog.staged().files());
+    Set<DataFile> inUse = new HashSet<>();
+    for (Manifest manifest : List.of(manifestLog.committed(), manifestLog.staged())) {
+      manifest.allSegments().forEach(segment -> inUse.add(segment.extent().file()));
+    }
     inUse.add(manifestLog.log().files().getLast());
     return context.directory().filesWithMemory().stream()
         .filter(file -> published.contains(file) && !inUse.contains(file))
