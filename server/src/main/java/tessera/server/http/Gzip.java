@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * The gzip coding of one answer. Its pieces are deflated apart, unlike those of the JDK's stream,
@@ -36,28 +37,29 @@ final class Gzip {
     return length + length / 8 + length / 64 + 64;
   }
 
-  /** It is the part of the result before its position. */
-  static ByteBuffer whole(byte[] bytes, int length) {
+  static BytesRef whole(byte[] bytes, int length) {
     var gzip = new Gzip();
     gzip.count(bytes, length);
     ByteBuffer out = ByteBuffer.allocate(mostBytes(length)).put(HEADER);
-    return deflate(bytes, length, out).put(gzip.trailer());
+    deflate(bytes, length, out);
+    out.put(gzip.trailer());
+    return new BytesRef(out.array(), 0, out.position());
   }
 
   /** Blocks that can be read as soon as they have arrived, and that may follow any others. */
   static byte[] deflate(byte[] bytes, int length) {
-    ByteBuffer out = deflate(bytes, length, ByteBuffer.allocate(mostBytes(length)));
+    ByteBuffer out = ByteBuffer.allocate(mostBytes(length));
+    deflate(bytes, length, out);
     return Arrays.copyOf(out.array(), out.position());
   }
 
-  private static ByteBuffer deflate(byte[] bytes, int length, ByteBuffer out) {
+  private static void deflate(byte[] bytes, int length, ByteBuffer out) {
     try (var deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true)) {
       deflater.setInput(bytes, 0, length);
       deflater.deflate(out, Deflater.SYNC_FLUSH);
       if (!out.hasRemaining()) {
         throw new IllegalStateException(length + " bytes were deflated to more than they can be");
       }
-      return out;
     }
   }
 

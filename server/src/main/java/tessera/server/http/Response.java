@@ -2,8 +2,8 @@ package tessera.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
 import tessera.index.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -46,8 +46,8 @@ public final class Response {
   }
 
   Response gzipped() {
-    ByteBuffer packed = Gzip.whole(bytes, length);
-    return new Response(head.gzipped(), code, packed.array(), packed.position());
+    BytesRef packed = Gzip.whole(bytes, length);
+    return new Response(head.gzipped(), code, packed.bytes, packed.length);
   }
 
   public int length() {
