@@ -48,7 +48,9 @@ class AllocationsTest {
             "Scratch", // A flush or an inline merge, each of a limited size.
             "MergedPostings", // One list, for the length of a call.
             "Headlines", // One piece, for the length of a call.
-            "LiveSegment", // Only outside a store.
+            "LiveSegment", // Only outside a store, as are the next two.
+            "SegmentCache",
+            "Vocabulary",
             "ChannelFile", // A fixed buffer for each thread, as are the rest.
             "Extent",
             "DirectReads",

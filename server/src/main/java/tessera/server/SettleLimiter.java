@@ -34,7 +34,8 @@ final class SettleLimiter {
               return CompletableFuture.completedFuture(work)
                   .thenCompose(Supplier::get)
                   .whenComplete((_, _) -> passTurn());
-            });
+            },
+            Thread::startVirtualThread);
   }
 
   private synchronized CompletableFuture<Boolean> awaitTurn() {

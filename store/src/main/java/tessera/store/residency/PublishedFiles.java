@@ -5,7 +5,10 @@ import java.util.Set;
 import tessera.store.file.DataFile;
 import tessera.store.read.SnapshotRegistry;
 
-/** The files that are in a state, or have been. A merge's output that awaits its record is not. */
+/**
+ * The files with a segment that is in a state, or has been. A merge's output that awaits its record
+ * is not.
+ */
 final class PublishedFiles {
   private final SnapshotRegistry kept;
   private final Set<DataFile> ofStates = new HashSet<>();
@@ -17,7 +20,9 @@ final class PublishedFiles {
 
   void refresh() {
     ofStates.clear();
-    kept.parts().forEach(part -> ofStates.add(part.extent().file()));
+    kept.parts().stream()
+        .filter(part -> part.id().kind().isSegment())
+        .forEach(part -> ofStates.add(part.extent().file()));
     ever.removeIf(DataFile::isSwept);
     ever.addAll(ofStates);
   }
