@@ -10,6 +10,7 @@ import tessera.store.id.Epoch;
 import tessera.store.id.LogPosition;
 import tessera.store.id.Token;
 import tessera.store.part.Blob;
+import tessera.store.space.NodeRoom;
 
 /** Who is alive and in which epoch, how fresh a node is, and which snapshots are in use. */
 public sealed interface HeartbeatMessage extends Message {
@@ -27,6 +28,7 @@ public sealed interface HeartbeatMessage extends Message {
    * @param diskBytes from a child of the primary: what its store takes and could still take
    * @param logBytes with that: what its log files take
    * @param slow true if the child is so much slower than its peers that no write should wait for it
+   * @param leastRoom that of the serving node with the smallest disk, once the formats allow it
    */
   record SubtreeReport(
       @Nullable LogPosition oldestUsed,
@@ -36,9 +38,10 @@ public sealed interface HeartbeatMessage extends Message {
       List<Blob> settled,
       @Nullable Long diskBytes,
       @Nullable Long logBytes,
-      @Nullable Boolean slow) {
+      @Nullable Boolean slow,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable NodeRoom leastRoom) {
     public static final SubtreeReport EMPTY =
-        new SubtreeReport(null, null, null, List.of(), List.of(), null, null, null);
+        new SubtreeReport(null, null, null, List.of(), List.of(), null, null, null, null);
   }
 
   /**

@@ -276,6 +276,7 @@ public final class Primary implements RoleState {
             .reached(child -> rooms.roomOf(child).orElse(Long.MAX_VALUE))
             .map(OptionalLong::of)
             .orElse(OptionalLong.empty()));
+    writer.noteLeastRoom(context.children().leastRoom().orElse(null));
     backpressure.judge(
         mindsStandbys() ? countedStandbys().toList() : List.of(),
         merges.waitsOvertime() && writer.areMergesBehind());

@@ -32,9 +32,11 @@ import tessera.cluster.group.Member;
 import tessera.cluster.replication.CopyAttempts;
 import tessera.cluster.role.NodeContext;
 import tessera.cluster.role.RoleState;
+import tessera.store.config.Formats;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.space.DiskCapacity;
+import tessera.store.space.NodeRoom;
 
 /** Follows the log through a parent, probes for freshness, and stands ready to take over. */
 public final class Replica implements RoleState {
@@ -261,7 +263,19 @@ public final class Replica implements RoleState {
         settled,
         diskBytes,
         logBytes,
-        context.health().isSlow() ? true : null);
+        context.health().isSlow() ? true : null,
+        leastRoom(capacity).orElse(null));
+  }
+
+  private Optional<NodeRoom> leastRoom(DiskCapacity capacity) {
+    if (self.store().config().filter(own -> own.formats().hasLog(Formats.SEVENTH_LOG)).isEmpty()) {
+      return Optional.empty();
+    }
+    return Stream.concat(
+            context.children().leastRoom().stream(),
+            Stream.of(new NodeRoom(self.name(), capacity.totalBytes()))
+                .filter(_ -> context.freshness().isServing()))
+        .min(NodeRoom.LEAST_FIRST);
   }
 
   private void onProbeReply(Member from, ProbeReply probeReply) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.cluster.env.HeartbeatMessage.Condition;
 import tessera.cluster.env.HeartbeatMessage.ParentStatus;
@@ -30,6 +31,7 @@ import tessera.index.io.CorruptDataException;
 import tessera.store.id.LogPosition;
 import tessera.store.part.Blob;
 import tessera.store.segment.CatchUpRound;
+import tessera.store.space.NodeRoom;
 
 /** The nodes that take the log from this one: records and freshness go down, reports come up. */
 public final class Children {
@@ -103,6 +105,13 @@ public final class Children {
     // A child that is late with rounds would otherwise be left with all the small ones at once.
     boolean small = offer.lengthBytes() < LARGE_BYTES && !CatchUpRound.is(offer);
     return all().stream().allMatch(child -> child.hasSettled(offer) || (small && child.isLate()));
+  }
+
+  /** Of the serving nodes below this one. */
+  public Optional<NodeRoom> leastRoom() {
+    return all().stream()
+        .flatMap(child -> Stream.ofNullable(child.report().leastRoom()))
+        .min(NodeRoom.LEAST_FIRST);
   }
 
   /** When the children were first told of an offer. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.cluster.api.ReadConsistency;
 import tessera.cluster.env.FileMessage.Chunk;
 import tessera.index.Refusal.Code;
+import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Rule;
 import tessera.store.env.Loop.Lane;
@@ -115,6 +116,31 @@ class ReindexTest extends SchemaScenario {
     assertThat(refused.detail()).contains("free disk space");
     assertThat(config().nextSchema()).isNull();
     saveBatch();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soItIsIfAnyServingNodeHasNoneUntilThatIsStopped(int partitions) {
+    start(Layout.of(7 * partitions + 4).withPartitions(partitions));
+    saveLongListings(1);
+    cluster.runFor(A_WHILE);
+    Machine small =
+        cluster.machines().reversed().stream()
+            .filter(each -> cluster.groupOf(each).id().holdsListings())
+            .findFirst()
+            .orElseThrow();
+    small.disk().fill(1 << 20);
+    cluster.runFor(ofSeconds(2));
+
+    Refused refused = (Refused) cluster.await(cluster.reindex(cluster.primary(), CHANGES));
+
+    assertThat(refused.code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(refused.detail()).contains(" and " + small.name() + " can spare");
+
+    small.kill();
+    cluster.runFor(ofSeconds(20));
+    assertThat(cluster.await(cluster.reindex(cluster.primary(), CHANGES)))
+        .isInstanceOf(Saved.class);
   }
 
   private Rule beginButHoldBackALargeSegment() {

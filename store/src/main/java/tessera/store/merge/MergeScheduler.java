@@ -33,6 +33,7 @@ import tessera.store.part.StoredPart;
 import tessera.store.round.ReindexReport;
 import tessera.store.segment.StoredSegment;
 import tessera.store.space.DiskSpace.Reservation;
+import tessera.store.space.NodeRoom;
 
 /** A primary's merges. They read committed parts only, so no truncation can undercut one. */
 public final class MergeScheduler {
@@ -159,12 +160,12 @@ public final class MergeScheduler {
 
   /** It is done if that state is, which is the staged or the committed one. */
   public ReindexReport reindexReport(Manifest judged) {
-    Manifest staged = tail.staged();
-    return new ReindexReport(
-        ReindexCapacity.neededBytes(staged),
-        context.space().mergeableBytes(),
-        judged.isReadable() && judged.isIndexedForNextSchema(),
-        nextSchemaLacksRoom());
+    boolean isDone = judged.isReadable() && judged.isIndexedForNextSchema();
+    return reindexCapacity.report(tail.staged(), context.space(), isDone, nextSchemaLacksRoom());
+  }
+
+  public void noteLeastRoom(@Nullable NodeRoom replica) {
+    reindexCapacity.noteLeastRoom(replica);
   }
 
   private boolean nextSchemaLacksRoom() {

@@ -6,9 +6,14 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.index.schema.Schema;
 import tessera.store.manifest.Manifest;
+import tessera.store.round.ReindexReport;
 import tessera.store.space.DiskSpace;
+import tessera.store.space.NodeRoom;
 
-/** Whether the primary's disk can hold a second edition of every segment, and its heap make it. */
+/**
+ * Whether a group's disks can hold a second edition of every segment, and its leader's heap make
+ * it.
+ */
 final class ReindexCapacity {
   /** A rewrite holds two editions, and the scratch file from which it makes the second. */
   private static final int REWRITE_FACTOR = 3;
@@ -26,15 +31,29 @@ final class ReindexCapacity {
 
   private OptionalLong lacksRoomSince = OptionalLong.empty();
 
-  /** With less free space, a change of the schema would stall, having filled the disk. */
-  static long neededBytes(Manifest staged) {
+  private @Nullable NodeRoom leastRoom;
+
+  void noteLeastRoom(@Nullable NodeRoom replica) {
+    leastRoom = replica;
+  }
+
+  /** With less free space, a change of the schema would stall, or stop a replica. */
+  ReindexReport report(Manifest staged, DiskSpace space, boolean isDone, boolean isExhausted) {
     LongSummaryStatistics segments =
         staged.segments().stream()
             .mapToLong(segment -> segment.live().segment().bytes().file().byteSize())
             .summaryStatistics();
     long largest = Math.max(0, segments.getMax());
-    return (segments.getSum() + (REWRITE_FACTOR - 1) * largest)
-        * staged.config().limits().nodesPerDisk();
+    int sharers = staged.config().limits().nodesPerDisk();
+    long ownBytes = (segments.getSum() + (REWRITE_FACTOR - 1) * largest) * sharers;
+    var own = new ReindexReport(ownBytes, space.mergeableBytes(), isDone, isExhausted, null);
+    if (leastRoom == null) {
+      return own;
+    }
+    // A replica has no scratch file.
+    long neededBytes = (segments.getSum() + largest) * sharers;
+    long spareBytes = space.spareBytesIn(leastRoom.totalBytes());
+    return own.and(new ReindexReport(neededBytes, spareBytes, true, false, leastRoom.node()));
   }
 
   /** The room that a merge of segments must be given, as a multiple of its inputs. */

@@ -202,6 +202,11 @@ public final class DiskSpace {
     return leftOf(totalBytes) >= neededBytes();
   }
 
+  /** What such a store could spare, once all that will go by itself has gone. */
+  public long spareBytesIn(long totalBytes) {
+    return Math.max(0, leftOf(totalBytes) + passingBytes - leastBytes());
+  }
+
   /** Whether new files of this size fit a standby, once all that will go by itself has gone. */
   public boolean standbyCouldHold(long newFilesBytes) {
     return leftOf(standbyBytes.orElse(Long.MAX_VALUE))

@@ -12,6 +12,7 @@ import tessera.store.id.LogPosition;
 import tessera.store.id.SourceOffsets;
 import tessera.store.part.Blob;
 import tessera.store.round.SharedState;
+import tessera.store.space.NodeRoom;
 
 /**
  * The primary's side of a store, for one epoch: it turns batches and merges into records. It never
@@ -99,6 +100,9 @@ public interface StoreWriter {
 
   /** Uses no more of the disk than a standby has, whose store could take this much in all. */
   void fitRoomTo(OptionalLong standbyBytes);
+
+  /** Takes no change of the schema that this node of its group lacks the disk for. */
+  void noteLeastRoom(@Nullable NodeRoom replica);
 
   /** See {@link tessera.store.identity.CommitLimit#allow}. */
   LogPosition allowCommit(LogPosition acknowledged, Runnable onRaised);

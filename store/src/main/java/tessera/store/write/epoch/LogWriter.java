@@ -29,6 +29,7 @@ import tessera.store.part.PartId;
 import tessera.store.read.SnapshotRegistry;
 import tessera.store.round.SharedState;
 import tessera.store.segment.StoredSegment;
+import tessera.store.space.NodeRoom;
 import tessera.store.write.StoreWriter;
 import tessera.store.write.bulk.BulkFlusher;
 import tessera.store.write.copy.Copier;
@@ -214,6 +215,11 @@ public abstract sealed class LogWriter implements StoreWriter permits EpochWrite
   @Override
   public void fitRoomTo(OptionalLong standbyBytes) {
     context.space().fitTo(standbyBytes);
+  }
+
+  @Override
+  public void noteLeastRoom(@Nullable NodeRoom replica) {
+    merges.noteLeastRoom(replica);
   }
 
   @Override

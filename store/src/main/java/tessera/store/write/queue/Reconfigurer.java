@@ -8,6 +8,7 @@ import static tessera.index.Refusal.Code.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -271,8 +272,12 @@ public final class Reconfigurer {
       throw UNAVAILABLE.because("a partition has not yet said whether it has room for this change");
     } else if (room.neededBytes() > room.spareBytes()) {
       throw UNAVAILABLE.because(
-          "indexing every listing again needs %d MiB of free disk space, and the node that does it can spare %d"
-              .formatted(Math.ceilDiv(room.neededBytes(), 1 << 20), room.spareBytes() >> 20));
+          "indexing every listing again needs %d MiB of free disk space, and %s can spare %d%s"
+              .formatted(
+                  Math.ceilDiv(room.neededBytes(), 1 << 20),
+                  Objects.requireNonNullElse(room.replica(), "the node that does it"),
+                  room.spareBytes() >> 20,
+                  room.replica() == null ? "" : "; give it more, or stop it"));
     }
   }
 
