@@ -58,7 +58,7 @@ final class ChangeChecker {
   private void start(Question question) {
     isRunning = true;
     jobs.run(
-        Lane.PARSE,
+        Lane.FLUSH, // It has the turn, and must not wait behind batches that are being parsed.
         List.of(),
         // Every node's loop will read the result in this way.
         () -> Manifest.Settings.of(question.apply(), null, LogPosition.START).config(),
