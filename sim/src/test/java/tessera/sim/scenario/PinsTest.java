@@ -94,7 +94,9 @@ class PinsTest extends Scenario {
         }
         cluster.runFor(ofMillis(200));
       }
-      assertThat(r.disk().list()).anyMatch(name -> name.startsWith("scratch-"));
+      assertThat(r.disk().list())
+          .filteredOn(name -> name.startsWith("scratch-"))
+          .hasSizeGreaterThan(5);
       assertThat(listingsOf(scan)).isEqualTo(seen.get(scan.token()));
       seen.forEach(
           (token, listings) -> {
@@ -105,7 +107,8 @@ class PinsTest extends Scenario {
     }
     writeFor(TWO_LEASES.multipliedBy(2));
     cluster.runFor(TWO_LEASES);
-    assertThat(r.disk().list()).noneMatch(name -> name.startsWith("scratch-"));
+    // The first log file stays for its ids, and with it the file that has its journals.
+    assertThat(r.disk().list()).filteredOn(name -> name.startsWith("scratch-")).hasSizeLessThan(2);
   }
 
   @Test

@@ -47,6 +47,7 @@ public final class JournalSwapper {
   private final Map<DataFile, Long> idleAtNanos = new HashMap<>();
 
   private final Set<DataFile> offered = new HashSet<>();
+  private final List<DataFile> swaps = new ArrayList<>();
   private boolean isWriting;
   private boolean isOverdrawn;
   private volatile boolean stopped;
@@ -142,7 +143,10 @@ public final class JournalSwapper {
 
   private void swapOut(List<DataFile> chosen) {
     long sizeBytes = bytesOf(chosen);
-    if (chosen.isEmpty() || sizeBytes > context.space().spareBytes() / 2) {
+    swaps.removeIf(DataFile::isSwept);
+    long swappedBytes = swaps.stream().mapToLong(DataFile::usedBytes).sum();
+    // They take half of the room at most, since the same snapshots keep their files too.
+    if (chosen.isEmpty() || swappedBytes + 2 * sizeBytes > context.space().unneededBytes()) {
       return;
     }
     Optional<Reservation> room = context.space().reserve(sizeBytes);
@@ -174,6 +178,7 @@ public final class JournalSwapper {
   private DataFile createSwap(List<DataFile> files) {
     DataFile swap = context.directory().createScratch();
     files.forEach(file -> file.swapTo(swap));
+    swaps.add(swap);
     return swap;
   }
 

@@ -303,8 +303,12 @@ public final class DiskSpace {
 
   /** Whether the headroom is not all free, so that files which can go should go at once. */
   public boolean isCramped() {
-    return takesOnlyDeletes()
-        || usableBytes() < unwrittenBytes() + headroomBytes + ballast.owedBytes(0) + marginBytes;
+    return takesOnlyDeletes() || unneededBytes() < 0;
+  }
+
+  /** What is free beyond all that merges and writes may need, which may be less than nothing. */
+  public long unneededBytes() {
+    return usableBytes() - unwrittenBytes() - headroomBytes - ballast.owedBytes(0) - marginBytes;
   }
 
   /** Throws unless data may be written. */
