@@ -3,7 +3,9 @@ package tessera.store.merge;
 import java.util.List;
 import tessera.index.segment.LiveSegment;
 import tessera.index.terms.TermDictionary;
+import tessera.store.manifest.Manifest;
 import tessera.store.memory.MemoryBudget;
+import tessera.store.merge.MergePolicy.Candidate;
 import tessera.store.part.StoredPart;
 import tessera.store.segment.StoredSegment;
 
@@ -35,12 +37,14 @@ record MergeMemory(MemoryBudget budget) {
   /** The most that one merge may read of segments like these, which take so many bytes. */
   long mostInputBytes(List<StoredSegment> all, long allBytes) {
     double share = (double) budget.mergeBytes() / (double) Math.max(1, neededBytes(all));
-    return share >= 1 ? Long.MAX_VALUE : (long) (share * (double) allBytes);
+    long fittingBytes = share >= 1 ? Long.MAX_VALUE : (long) (share * (double) allBytes);
+    return Math.min(fittingBytes, MergePolicy.mostInputBytesOf(allBytes));
   }
 
   /** Whether a merge may start beside these. One that is too large for any company runs alone. */
-  boolean admits(List<? extends StoredPart> inputs, List<Merge> others) {
-    long bytes = neededBytes(inputs);
+  boolean admits(List<Candidate> inputs, Manifest state, List<Merge> others) {
+    long bytes =
+        neededBytes(inputs.stream().flatMap(each -> state.segment(each.id()).stream()).toList());
     long runningBytes =
         others.stream().mapToLong(Merge::neededBytes).filter(each -> each > SMALL_BYTES).sum();
     return bytes <= SMALL_BYTES

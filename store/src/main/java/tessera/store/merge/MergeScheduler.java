@@ -99,10 +99,7 @@ public final class MergeScheduler {
     spacing.review(pinnedLimitBytes, indexBytes);
     long floorBytes = Math.max(1, context.tuning().inlineMergeBytes() / 64);
     long allowedBytes = pinnedLimitBytes / 4;
-    long mostBytes =
-        Math.min(
-            MergePolicy.mostInputBytesOf(indexBytes),
-            memory.mostInputBytes(committed.allSegments(), indexBytes));
+    long mostBytes = memory.mostInputBytes(committed.allSegments(), indexBytes);
     MergePolicy ofSegments = policy(floorBytes, allowedBytes, mostBytes, committed.allSegments());
     boolean bulk =
         bulkLoadDetector.isBulk(
@@ -450,9 +447,8 @@ public final class MergeScheduler {
     long outputBytes = inputs.stream().mapToLong(Candidate::outputBytes).sum();
     int tier = policy.tierOf(inputs.stream().mapToLong(Candidate::liveBytes).max().orElseThrow());
     long running = merges.stream().filter(other -> other.isRunningIn(kind, tier)).count();
-    Set<PartId> ids = inputs.stream().map(Candidate::id).collect(toSet());
-    var parts = tail.committed().parts().stream().filter(part -> ids.contains(part.id())).toList();
-    if (running < backpressure.mostRunningPerTier() && memory.admits(parts, merges)) {
+    if (running < backpressure.mostRunningPerTier()
+        && memory.admits(inputs, tail.committed(), merges)) {
       context
           .space()
           .reserve(outputBytes * roomFactor())

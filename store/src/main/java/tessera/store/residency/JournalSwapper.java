@@ -36,6 +36,9 @@ public final class JournalSwapper {
   /** Less than this part of what is worth a checkpoint is not worth a file. */
   private static final int LEAST_SHARE = 4;
 
+  /** Nor are a few pages, most of which would be written with next to nothing in them. */
+  private static final long LEAST_BYTES = 64 << 10;
+
   /** Past this part of a budget that has run out, old journals cost their snapshots. */
   private static final int MOST_SHARE = 4;
 
@@ -118,7 +121,7 @@ public final class JournalSwapper {
   }
 
   private long leastBytes() {
-    return context.tuning().checkpointBytes() / LEAST_SHARE;
+    return Math.max(LEAST_BYTES, context.tuning().checkpointBytes() / LEAST_SHARE);
   }
 
   /** Giving up more snapshots would not hurry the reader of one that has been given up. */
