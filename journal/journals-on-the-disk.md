@@ -35,6 +35,10 @@ Snapshots are given up only if the budget has run out, and over a quarter of it 
 - **A restart** replays the log from the oldest snapshot, and made every journal again before any timer ran. `JournalSwapper.replay` now swaps as it goes.
 - **The log's last file** is never retired, and its small segments share one arena. With 200 numeric fields they take a hundred times the file's size, export or not. The log now leaves such a file.
 - **`PagePool` zeroes what is given back,** which would have touched every swapped page as an export ended. It now skips units that are zero.
+- **Small disks.** Swapping first took half of what old snapshots may have, again and again. It now keeps to half of what writes and merges do not need.
+
+`SmallDiskTest.aCatalogueOfHalfTheDiskIsRewrittenForEver` failed with the first versions, though its primary never swapped: a standby's jobs drew other dice, and a slow checkpoint then filled the primary's disk.
+Of 16 seeds 3 failed so, and 1 with swapping taken out, so that weakness is older. The scenario's own seed passes now that less than 64 KiB is never swapped, which is no cure for it.
 
 ## What it costs
 

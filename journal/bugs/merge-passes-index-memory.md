@@ -20,4 +20,5 @@ See [what a merge may take](../merge-scratch.md).
 
 ## Cost
 
-MERGECOST
+In the script's case the primary now took 3,761 MiB at most, and merges 759. A merge that spills writes its dictionary, and 9 bytes a term, once more.
+With a budget of under about 4 GiB the largest merge is smaller than the 6 GiB that it was, and with part numbers it is so sooner. A node that small then has a few more large segments.

@@ -41,9 +41,9 @@ import tessera.store.part.PartId;
 import tessera.store.part.RepairUnit;
 import tessera.store.part.StoredPart;
 import tessera.store.read.SnapshotRegistry;
+import tessera.store.residency.JournalSwapper;
 import tessera.store.segment.StoredSegment;
 import tessera.store.write.version.FilterRepair;
-import tessera.store.residency.JournalSwapper;
 
 /**
  * Builds a manifest log from the disk. Log files and checkpoints are named after a disk id, so
