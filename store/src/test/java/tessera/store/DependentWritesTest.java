@@ -325,6 +325,21 @@ class DependentWritesTest {
     assertRefused(write(patch), Refusal.Code.PRECONDITION_FAILED, "line 1");
   }
 
+  /** Python and JavaScript keep a number's value, and not its spelling. */
+  @ParameterizedTest
+  @CsvSource({
+    "17.50, 17.5, 17.51",
+    "20.00, 20, '\"20\"'",
+    "[1e2], [100], [10]",
+    "3, 3.0, 3.0000000000000000001"
+  })
+  void andANumberEqualsAnySpellingOfItsValue(String stored, String same, String other) {
+    save("{'put':{'id':'a','views':%s}}".formatted(stored));
+    String patch = "{'patch':{'id':'a','views':7},'if':{'$stored':{'views':VALUE}}}";
+    assertRefused(write(patch.replace("VALUE", other)), Refusal.Code.PRECONDITION_FAILED, "line 1");
+    assertThat(write(patch.replace("VALUE", same))).isInstanceOf(Saved.class);
+  }
+
   private void load() {
     save(Rig.puts(0, MANY, 1));
   }

@@ -72,11 +72,20 @@ final class Precondition {
       for (String name : pathOf(member.getKey(), schema)) {
         found = found.path(name);
       }
-      if (found.isMissingNode() ? !member.getValue().isNull() : !found.equals(member.getValue())) {
+      JsonNode wanted = member.getValue();
+      if (found.isMissingNode() ? !wanted.isNull() : !found.equals(Precondition::compare, wanted)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Numbers go by their values, since few JSON libraries keep the zero of 17.50. */
+  private static int compare(JsonNode one, JsonNode other) {
+    if (one.isNumber() && other.isNumber()) {
+      return one.decimalValue().compareTo(other.decimalValue());
+    }
+    return one.equals(other) ? 0 : 1;
   }
 
   /** A member's name, or an attribute's after its field's. */
