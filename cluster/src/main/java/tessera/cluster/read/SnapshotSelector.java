@@ -29,6 +29,9 @@ public final class SnapshotSelector {
   /** Within this time a snapshot that is closing has been reclaimed, or is open again. */
   private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(2);
 
+  /** A follower's fresh read asks the source first, which may be on the other side of the world. */
+  private static final Duration SOURCE_ROUND_TRIP = Duration.ofSeconds(1);
+
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final LocalNode self;
@@ -232,6 +235,9 @@ public final class SnapshotSelector {
         return;
       }
       dueNanos = nowNanos() + terms.patience().toNanos();
+      if (terms.fresh() && self.follows()) {
+        dueNanos += SOURCE_ROUND_TRIP.toNanos();
+      }
       if (isClosing(terms)) {
         dueNanos = Math.max(dueNanos, nowNanos() + CLOSING_PATIENCE.toNanos());
       }

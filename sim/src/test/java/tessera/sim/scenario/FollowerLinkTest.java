@@ -78,6 +78,20 @@ class FollowerLinkTest extends FollowerScenario {
   }
 
   @Test
+  void theRoundTripToTheSourceDoesNotUseUpItsWait() {
+    startBoth();
+    cluster.network().setDistance(link, ofMillis(150));
+    Token token = cluster.save(W).token();
+    var usual = new ReadConsistency(List.of(), OptionalLong.empty(), true, ofMillis(250));
+
+    for (Machine node : follower.machines()) {
+      try (Snapshot snapshot = cluster.read(node, usual)) {
+        assertThat(snapshot.token()).isEqualTo(token);
+      }
+    }
+  }
+
+  @Test
   void aFreshReadSeesAChangeThatTakesNoSeq() {
     startBoth();
     var late = hold(across(LogMessage.Append.class));
