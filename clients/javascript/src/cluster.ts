@@ -3,7 +3,7 @@ import type { components } from "./api.js";
 import { encode } from "./encode.js";
 import { RefusedError, UnavailableError } from "./errors.js";
 import { type Node, Nodes } from "./nodes.js";
-import { NoAnswerError, type Transport, type Try } from "./transport.js";
+import { NoAnswerError, type Transport, type Try, isDeposed } from "./transport.js";
 
 const REFRESH_MS = 5000;
 const REFRESH_AFTER_FAILURE_MS = 500;
@@ -137,8 +137,9 @@ export class Cluster {
     const ask = async (seed: Node) => {
       try {
         const exchange = await this.transport.open({ address: seed.address, patienceMs: QUICK_CHECK_MS }, "/v1/status");
-        const { cluster_id: cluster } = await exchange.body<{ cluster_id?: unknown }>();
-        if (typeof cluster === "string") addresses.set(cluster, seed.address);
+        const status = await exchange.body<{ cluster_id?: unknown }>();
+        if (isDeposed(status)) seed.isSound = false;
+        else if (typeof status.cluster_id === "string") addresses.set(status.cluster_id, seed.address);
       } catch (failure) {
         seed.isSound = failure instanceof RefusedError; // A restricted key may not ask.
       }

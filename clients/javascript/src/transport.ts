@@ -146,6 +146,9 @@ export class Transport {
   /** The client's cluster is the first that answers. Answers are checked, since a proxy may drop the header. */
   admit<T>(address: string, answer: T): T {
     const { cluster_id: id, token } = (answer ?? {}) as { cluster_id?: unknown; token?: unknown };
+    if (isDeposed(answer)) {
+      throw new NoAnswerError(address, new Error("its cluster is deposed; connect to the one that was promoted"));
+    }
     if (id === undefined && typeof token !== "string") {
       throw new NoAnswerError(address, new Error("the answer is not a Tessera node's"));
     }
@@ -179,6 +182,11 @@ export class Transport {
       clearInterval(watch);
     }
   }
+}
+
+/** An old region that another has taken over from. It serves nothing, and never will again. */
+export function isDeposed(status: unknown): boolean {
+  return (status as { following?: { deposed_after_seq?: unknown } } | null)?.following?.deposed_after_seq != null;
 }
 
 function clusterOf(token: unknown): string | undefined {

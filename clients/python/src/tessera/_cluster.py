@@ -132,6 +132,8 @@ class Cluster:
             try:
                 status = self.transport.open(Try(seed.address, QUICK_CHECK_SECONDS), "/v1/status")
                 match body_of(seed.address, status):
+                    case {"following": {"deposed_after_seq": int()}}:
+                        seed.is_sound = False
                     case {"cluster_id": str(cluster)}:
                         return cluster
             except NoAnswerError:

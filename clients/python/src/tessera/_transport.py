@@ -81,6 +81,8 @@ class Transport:
     def admit(self, address: str, answer: Any) -> Any:
         """The client's cluster is the first that answers. Answers are checked, since a proxy may drop the header."""
         match answer:
+            case {"following": {"deposed_after_seq": int()}}:
+                raise NoAnswerError(address, ValueError("its cluster is deposed; connect to the one that was promoted"))
             case {"cluster_id": str(cluster)}:
                 pass
             case {"token": str(token)} if start := TOKEN_START.match(token):

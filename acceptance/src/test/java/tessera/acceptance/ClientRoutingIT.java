@@ -308,6 +308,34 @@ class ClientRoutingIT extends WithEachClient {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void butADeposedRegionAmongThemIsPassedOver(boolean discover) {
+    Answer deposed =
+        answer(200, "{'cluster_id':'2','following':{'deposed_after_seq':0},'nodes':[]}");
+    eachUnconnected(
+        (own, client) -> {
+          try (var old = new FakeCluster()) {
+            old.id = "2";
+            old.script = _ -> problem(503, "lagging");
+            List<String> describing = List.of("/v1/status", "/v1/cluster");
+            old.intercept =
+                request ->
+                    request.cluster() == null && describing.contains(request.path())
+                        ? deposed
+                        : null;
+            own.script = answersOf(1);
+            String seeds = "'addresses':['%s','%s']".formatted(old.address(0), own.address(0));
+            for (int i = 0; i < 10; i++) {
+              client.result("connect", seeds + ",'discover':" + discover);
+              client.result("write", PUT);
+            }
+            assertThat(client.failure("connect", "'addresses':['" + old.address(0) + "']"))
+                .isEqualTo("unavailable");
+          }
+        });
+  }
+
   private static void assertKeepsToItsOwn(FakeCluster own, FakeCluster other, Puppet client) {
     own.listedAt = other::address;
     own.script = answersOf(1);

@@ -299,7 +299,8 @@ final class Call {
       // It may be a node's answer that a proxy has cut or replaced.
       mayHaveTakenEffect |= reply.isOk();
       lastFailure =
-          new UnavailableException(cluster.transport.identity.describeStranger(node.address), null);
+          new UnavailableException(
+              cluster.transport.identity.describeStranger(node.address, reply), null);
       return null;
     }
     node.answered();

@@ -60,12 +60,14 @@ final class Cluster implements AutoCloseable {
 
   /** Learns from the seeds which cluster this is and what nodes it has, and keeps that current. */
   void discover() {
+    if (nodes.all().size() > 1) {
+      requireOneCluster();
+    }
     try {
       JsonNode described = Call.brief(this, Request.CLUSTER).run().json();
       described.required("nodes");
 
       if (transport.identity.id() != null) {
-        requireOneCluster();
         nodes.update(described);
       }
     } catch (JacksonException e) {
@@ -107,18 +109,21 @@ final class Cluster implements AutoCloseable {
     return reply != null && admits(node, reply) && transport.identity.of(reply) == Origin.OWN;
   }
 
-  /** Otherwise the cluster would be that of whichever seed answered first. */
+  /**
+   * Otherwise the cluster would be that of whichever seed answered first. All are asked before the
+   * client names a cluster, since a deposed one would then not say that it is.
+   */
   private void requireOneCluster() {
     Map<NodeState, CompletableFuture<Reply>> answers = new HashMap<>();
-    nodes.all().stream()
-        .filter(seed -> !seed.proven && !seed.suspect)
-        .forEach(seed -> answers.put(seed, ask(seed, Request.STATUS)));
-    List<String> own =
-        nodes.all().stream().filter(seed -> seed.proven).map(seed -> seed.address).toList();
+    nodes.all().forEach(seed -> answers.put(seed, ask(seed, Request.STATUS)));
     answers.forEach(
         (seed, answer) -> {
           Reply reply = answer.exceptionally(silence -> null).join();
-          if (reply != null && !admits(seed, reply)) {
+          if (reply == null || ClusterIdentity.isDeposed(reply)) {
+            suspect(seed);
+          } else if (!admits(seed, reply) && ClusterIdentity.namesACluster(reply)) {
+            List<String> own =
+                nodes.all().stream().filter(each -> each.proven).map(each -> each.address).toList();
             throw new UnavailableException(
                 String.join(", ", own) + " and " + seed.address + " belong to different clusters",
                 null);

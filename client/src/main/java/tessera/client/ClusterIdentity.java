@@ -6,6 +6,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * Which cluster a client belongs to: the first that answers it. Every later request names that one,
@@ -59,7 +61,7 @@ final class ClusterIdentity {
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         parser.nextToken();
         if (name.equals("cluster_id")) {
-          return ofCluster(parser.getValueAsString());
+          return isDeposed(reply) ? Origin.FOREIGN : ofCluster(parser.getValueAsString());
         }
         if (name.equals("token")) {
           return ofToken(parser.getValueAsString(""));
@@ -74,6 +76,29 @@ final class ClusterIdentity {
       // A proxy's own refusal is no JSON either.
       return reply.isOk() ? Origin.FOREIGN : Origin.UNSTATED;
     }
+  }
+
+  /** An old region that another has taken over from. It serves nothing, and never will again. */
+  static boolean isDeposed(Reply status) {
+    return memberOf(status, "/following/deposed_after_seq").isNumber();
+  }
+
+  static boolean namesACluster(Reply status) {
+    return memberOf(status, "/cluster_id").isString();
+  }
+
+  private static JsonNode memberOf(Reply reply, String pointer) {
+    try {
+      return reply.json().at(pointer);
+    } catch (JacksonException notFromANode) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  String describeStranger(String address, Reply reply) {
+    return isDeposed(reply)
+        ? address + " is of a deposed cluster; connect to the one that was promoted"
+        : describeStranger(address);
   }
 
   String describeStranger(String address) {
