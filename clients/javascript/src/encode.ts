@@ -4,8 +4,11 @@ import { ExactNumber } from "./decode.js";
 /** The members of an operation that limit which listings it changes. */
 const GUARDS = ["delete_where", "patch_where", "if", "at_most"];
 
+/** A listing may be an object with getters and methods. A request may have undefined members, and a guard neither. */
+type Part = "listing" | "request" | "guard";
+
 export function encode(request: object): string {
-  return textOf(request, "request", false);
+  return textOf(request, "request", "request");
 }
 
 /** One line of a batch. Nothing may drop out of a guard, since the write would reach more listings than it names. */
@@ -15,30 +18,29 @@ export function encodeOperation(operation: object): string {
   const members = Object.entries(own).filter(
     ([name, value]) => value !== undefined || (GUARDS.includes(name) && name !== "if"),
   );
-  return objectOf(members, (name, value) => textOf(value, name, GUARDS.includes(name)));
+  return objectOf(members, (name, value) => textOf(value, name, GUARDS.includes(name) ? "guard" : "listing"));
 }
 
 /** The changes of a patch, with the id of their listing. */
 export function withId(changes: object, id: unknown): object {
   const own = dataOf(changes, "changes");
   if (typeof own !== "object" || own === null || Array.isArray(own)) throw new TypeError('"changes" must be an object');
-  const members = membersOf(own, "changes", false);
+  const members = membersOf(own, "changes", "listing");
   if (members.length === 0) requireAllOwn(own, "changes");
   return { ...Object.fromEntries(members), id };
 }
 
-function textOf(given: unknown, path: string, isGuard: boolean): string {
+function textOf(given: unknown, path: string, part: Part): string {
   const value = dataOf(given, path);
+  if (Number.isFinite(value)) return String(value);
   if (typeof value === "bigint" || value instanceof ExactNumber) return value.toString();
-  if (typeof value === "string" || typeof value === "boolean" || value === null || Number.isFinite(value)) {
-    return JSON.stringify(value);
-  }
+  if (typeof value === "string" || typeof value === "boolean" || value === null) return JSON.stringify(value);
   if (Array.isArray(value)) {
-    const items = Array.from(value, (item: unknown) => textOf(isGuard ? item : (item ?? null), path, isGuard));
+    const items = Array.from(value, (item: unknown) => textOf(part === "guard" ? item : (item ?? null), path, part));
     return `[${items.join(",")}]`;
   }
   if (typeof value === "object") {
-    return objectOf(membersOf(value, path, isGuard), (name, member) => textOf(member, `${path}.${name}`, isGuard));
+    return objectOf(membersOf(value, path, part), (name, member) => textOf(member, `${path}.${name}`, part));
   }
   if (value === undefined) throw new TypeError(`"${path}" is undefined; leave it out if it is not to narrow the write`);
   // NaN would be sent as null, which removes a field.
@@ -64,12 +66,12 @@ function dataOf(value: unknown, path: string): unknown {
   return value;
 }
 
-function membersOf(value: object, path: string, isGuard: boolean): [string, unknown][] {
-  if (isGuard) requireAllOwn(value, path);
+function membersOf(value: object, path: string, part: Part): [string, unknown][] {
+  if (part !== "listing") requireAllOwn(value, path);
   // A class may keep its methods in its instances.
-  const hasMethods = prototypesOf(value).length > 0;
+  const hasMethods = part === "listing" && prototypesOf(value).length > 0;
   return Object.entries(value).filter(
-    ([, member]) => isGuard || (member !== undefined && !(hasMethods && typeof member === "function")),
+    ([, member]) => part === "guard" || (member !== undefined && !(hasMethods && typeof member === "function")),
   );
 }
 

@@ -56,7 +56,10 @@ for (const widened of [
 for (const changes of [new Map([["stock", 1]]), Promise.resolve({ stock: 1 }), Object.create({ stock: 1 }), undefined]) {
   await assert.rejects(client.patch("a", changes), TypeError);
 }
-await assert.rejects(client.search({ filter: { seller: () => "s1" } }), TypeError);
+for (const filter of [{ seller: () => "s1" }, new Owned(), { [Symbol("or")]: [] }]) {
+  await assert.rejects(client.search({ filter }), TypeError);
+  await assert.rejects(client.export({ filter }), TypeError);
+}
 assert.deepEqual(sent, []);
 
 class Product {

@@ -165,7 +165,7 @@ class ClientRoutingIT extends WithEachClient {
     eachUnconnected(
         (balancer, client) -> {
           try (FakeCluster firewall = behind(balancer)) {
-            client.connect(balancer.address(0), DEFAULT_TIMEOUTS);
+            client.connect(balancer.address(0), DEFAULT_TIMEOUTS + ",'hedge_after_s':1");
             // The Java client learns only from its first requests that they are hidden.
             Eventually.holds(
                 () -> {

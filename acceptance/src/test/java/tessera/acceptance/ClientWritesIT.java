@@ -389,6 +389,16 @@ class ClientWritesIT extends WithEachClient {
     installed.run("values.mjs");
   }
 
+  /** The Java client's clocks are set in its own tests. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sleeps.py", "sleeps.mjs"})
+  void aMachineThatSleptPastItsKeysLifeSendsNoFurtherTry(String program) throws Exception {
+    try (var cluster = new FakeCluster()) {
+      cluster.script = inTurn(problem(504, "outcome_unknown"), written(4));
+      installed.run(program, cluster.address(0));
+    }
+  }
+
   /** Gives the line that was written. */
   private static String putBack(FakeCluster cluster, Puppet client, String value) {
     Answer found =

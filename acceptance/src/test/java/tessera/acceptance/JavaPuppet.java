@@ -111,6 +111,9 @@ final class JavaPuppet {
                 order.get("addresses").valueStream().map(JsonNode::asString).toArray(String[]::new))
             .readTimeout(Duration.ofSeconds(order.path("read_timeout_s").asInt(TIMEOUT_SECONDS)))
             .writeTimeout(Duration.ofSeconds(order.path("write_timeout_s").asInt(TIMEOUT_SECONDS)));
+    if (order.has("hedge_after_s")) {
+      builder = builder.hedgeAfter(Duration.ofSeconds(order.get("hedge_after_s").asInt()));
+    }
     if (order.has("key")) {
       builder = builder.credentials(Credentials.of(text(order, "key"), Path.of(text(order, "ca"))));
     }
