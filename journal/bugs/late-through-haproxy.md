@@ -61,3 +61,9 @@ The earlier attempt tried only `100`. These are what two common clients made of 
 | 102, 103 or 199 | takes it for the answer | 200 |
 
 Every status breaks plain writes for one of them, and the one that Python misreads reports a write as ended before it is applied.
+
+## A third look, for 0.7.0
+
+The two runs of the argument were recorded at a bare socket, behind an HAProxy with its defaults that stood still for 1 s. Whether the client had closed or was waiting, the same bytes arrived, and the connection was still open 2 s later. So waiting longer before a write tells nothing either.
+
+A cluster could require a deadline or a version on every write. As a default that refuses every plain `curl`. As a setting it protects only an operator who knows of the danger, who can add `option abortonclose` today. It was not built. All three clients send deadlines, which `ClientWritesIT` checks.
