@@ -102,12 +102,14 @@ public sealed interface FollowMessage extends Message {
    * A primary's account of its cluster.
    *
    * @param owner itself, or the heir to which it has last handed over
+   * @param release the recorded one by which it has, if the heir could act on that
    * @param leaseNanos it is not promoted by force until this long after it was asked
    */
   record Account(
       long id,
       List<String> peers,
       @Nullable Ownership owner,
+      @Nullable Lineage release,
       long leaseNanos,
       List<KnownCluster> known)
       implements FollowMessage {}

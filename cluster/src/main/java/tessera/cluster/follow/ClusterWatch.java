@@ -130,7 +130,12 @@ final class ClusterWatch {
     if (lease.isPresent()) {
       var answer =
           new FollowMessage.Account(
-              id, own.get().peers(), owner(), lease.get().toNanos(), known.list());
+              id,
+              own.get().peers(),
+              owner(),
+              promoter.openRelease().orElse(null),
+              lease.get().toNanos(),
+              known.list());
       self.sendToAnyAt(ask.replyTo(), ask.clusterId(), answer);
     } else if (!ask.wasPassedOn()) {
       self.primary()
@@ -158,6 +163,7 @@ final class ClusterWatch {
         .sentAtNanos(account.id())
         .ifPresent(
             at -> self.clusterLeases().grant(clusterId, from.peer(), at + account.leaseNanos()));
+    Optional.ofNullable(account.release()).ifPresent(it -> promoter.onReleaseOf(clusterId, it));
   }
 
   private void shareAtHome() {

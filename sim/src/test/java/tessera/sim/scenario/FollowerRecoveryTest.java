@@ -110,6 +110,75 @@ class FollowerRecoveryTest extends FollowerScenario {
   }
 
   @Test
+  void anHeirThatHasLostTheFenceReturnsTheWrites() {
+    startBoth();
+    Token before = saveBatch();
+    assertLevel();
+    Map<Machine, Backup> old = backUp(follower);
+    promote();
+    Token copied = saveBatch();
+    assertLevel();
+    var cut = drop(link);
+    Token lost = saveBatch();
+    forceBackTo(cluster, old);
+    cut.lift();
+
+    swap();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(lineageOf(cluster).role()).as("the old source's role").isEqualTo(Role.OPEN);
+    Token next = saveBatch();
+    assertThat(next.seq()).as("the next seq").isGreaterThan(lost.seq());
+    assertLevel();
+    assertHonouredEverywhere(List.of(before, copied, next));
+    assertThat(refusalOf(follower.primary(), after(lost))).contains(Code.WRITE_LOST);
+    cluster.runFor(ofSeconds(2));
+    promote();
+    saveBatch();
+    assertLevel();
+  }
+
+  /** The heir has had a forced recovery before, whose epochs the old source has never seen. */
+  @Test
+  void noTokenOfItsTimelineIsIssuedAgain() {
+    startBoth();
+    Map<Machine, Backup> old = backUp(follower);
+    promote();
+    saveBatch();
+    assertLevel();
+    var cut = drop(link);
+    forceBackTo(cluster, backUp(cluster));
+    cluster.awaitHealthy();
+    Token lost = saveBatch();
+    forceBackTo(cluster, old);
+    cut.lift();
+
+    swap();
+    awaitRole(cluster, Role.OPEN);
+    cluster.awaitHealthy();
+
+    assertThat(saveBatch().seq()).as("the next seq").isGreaterThan(lost.seq() + 1_000_000);
+    assertThat(refusalOf(cluster.primary(), after(lost))).contains(Code.WRITE_LOST);
+  }
+
+  @Test
+  void theOldSourceTakesNothingBackWhileAThirdClusterIsSilent() {
+    startBoth();
+    Cluster third = cluster.newSecondFollower(cluster.layout());
+    third.machines().forEach(Machine::start);
+    third.awaitHealthy();
+    cluster.runFor(ofSeconds(3));
+    third.machines().forEach(Machine::cutPower);
+    Map<Machine, Backup> old = backUp(follower);
+    promote();
+    forceBackTo(cluster, old);
+
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(lineageOf(follower).follows()).as("the old source follows").isTrue();
+  }
+
+  @Test
   void aLaterPromotionOfAFollowerThatWasForcedMovesNoSeq() {
     startBoth();
     forceBackTo(follower, backUp(follower));

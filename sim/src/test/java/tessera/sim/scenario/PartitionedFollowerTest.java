@@ -43,6 +43,24 @@ class PartitionedFollowerTest extends FollowerScenario {
   }
 
   @Test
+  void anOldSourceWhoseDisksAreAllFromBeforeThePromotionCopiesAnew() {
+    startBoth();
+    saveBatch();
+    assertLevel();
+    var old = backUp(cluster);
+    promote();
+    saveBatch();
+    follower.leaveFaultModel();
+    old.forEach(Machine::rollBack);
+    follower.groups().forEach(group -> group.machines().getLast().wipe());
+
+    follower.machines().forEach(Machine::start);
+    saveBatch();
+
+    assertLevel();
+  }
+
+  @Test
   void aCopyCountsOnlyOnceItsGroupHasCommittedIt() {
     startBoth();
     long before = freshSeq(follower.primary());

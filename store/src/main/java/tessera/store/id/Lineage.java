@@ -80,10 +80,24 @@ public record Lineage(
     return new Lineage(other, historyId, timeline, epochOffset, turn, heir, partitions, succession);
   }
 
+  public Lineage withOffset(long offset) {
+    return new Lineage(role, historyId, timeline, offset, turn, heir, sourcePartitions, succession);
+  }
+
   /** With this id, unless it names one. */
   public Lineage inHistory(long id) {
     return new Lineage(
         role, historyIdOr(id), timeline, epochOffset, turn, heir, sourcePartitions, succession);
+  }
+
+  /** Of a release: whether it returns a timeline that its cluster has lost, and so has no fence. */
+  public boolean isReturn() {
+    return heir != 0 && turn.position().equals(LogPosition.START);
+  }
+
+  /** Whether it has a state of its source's, from which it could go on. */
+  public boolean followsWhole() {
+    return role == Role.FOLLOWING || role == Role.RELAYING;
   }
 
   /** Whether its cluster follows, has followed or has been fenced. */

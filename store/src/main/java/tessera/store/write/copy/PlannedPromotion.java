@@ -7,7 +7,11 @@ import tessera.store.config.Formats;
 import tessera.store.context.StoreContext;
 import tessera.store.follow.ForcedPromotion;
 import tessera.store.follow.Promotion;
+import tessera.store.id.Epoch;
 import tessera.store.id.Lineage;
+import tessera.store.id.LogId;
+import tessera.store.id.LogPosition;
+import tessera.store.log.SeqJump;
 import tessera.store.manifest.LogTail;
 import tessera.store.round.Builders;
 import tessera.store.write.round.RoundLog;
@@ -34,6 +38,7 @@ public final class PlannedPromotion implements Promotion {
   /** The follower for which it is draining, or 0. */
   private long drainingFor;
 
+  private boolean hasPassedOnCopying;
   private long heldSinceNanos;
   private long mayHoldNanos;
   private final long openedNanos;
@@ -116,28 +121,78 @@ public final class PlannedPromotion implements Promotion {
 
   @Override
   public void onRelease(Lineage release) {
-    Lineage own = lineage();
-    if (turns.isSettled()
-        && own.role() == Lineage.Role.FOLLOWING
-        && own.heir() == clusterId
-        && release.timeline() == own.timeline() + 1
-        && release.turn().equals(own.turn())) {
+    if (turns.isSettled() && holdsFenceOf(release)) {
       // In doubt it passes every epoch that an earlier TAKE can have led to, and so seq jumps.
       boolean isInDoubt =
-          tail.staged().log().following().isInDoubt() && unreleasedTimeline != own.timeline();
+          tail.staged().log().following().isInDoubt() && unreleasedTimeline != lineage().timeline();
       long fenced = tail.staged().tokenEpoch().value();
       long offset = isInDoubt ? fenced : fenced + 1 - tail.nextId().epoch().value();
-      turns.log(
-          new Lineage(
-              Lineage.Role.OPEN,
-              own.historyId(),
-              release.timeline(),
-              offset,
-              tail.nextId(),
-              0,
-              0,
-              own.succession()));
+      take(release.timeline(), offset);
     }
+  }
+
+  private boolean holdsFenceOf(Lineage release) {
+    Lineage own = lineage();
+    return own.role() == Lineage.Role.FOLLOWING
+        && own.heir() == clusterId
+        && release.timeline() == own.timeline() + 1
+        && release.turn().equals(own.turn());
+  }
+
+  private void take(long timeline, long epochOffset) {
+    Lineage own = lineage();
+    turns.log(
+        new Lineage(
+            Lineage.Role.OPEN,
+            own.historyId(),
+            timeline,
+            epochOffset,
+            tail.nextId(),
+            0,
+            0,
+            own.succession()));
+  }
+
+  /**
+   * A lost TAKE's offset was at most the fence's epoch, so no lost token has a later one than this.
+   */
+  @Override
+  public Optional<Lineage> returnOf(long sourceId, Lineage release) {
+    Lineage own = lineage();
+    if (!turns.isSettled()
+        || !own.copies()
+        || release.heir() != clusterId
+        || release.timeline() <= own.timeline()
+        || holdsFenceOf(release)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Lineage(
+            Lineage.Role.FOLLOWING,
+            release.historyId(),
+            release.timeline() + 1,
+            epochOf(release).value(),
+            new LogId(tail.nextId().epoch(), LogPosition.START),
+            sourceId,
+            own.sourcePartitions(),
+            release.succession()));
+  }
+
+  /** Its own epoch is added, so that it issues no token again if it loses this TAKE too. */
+  @Override
+  public void onReturn(Lineage release) {
+    Lineage own = lineage();
+    if (turns.isSettled()
+        && turns.mayLog()
+        && own.followsWhole()
+        && release.heir() == clusterId
+        && release.timeline() == own.timeline() + 1) {
+      take(release.timeline(), SeqJump.forcedAfter(epochOf(release)).value());
+    }
+  }
+
+  private static Epoch epochOf(Lineage release) {
+    return release.tokenEpoch(release.turn().epoch());
   }
 
   @Override
@@ -162,6 +217,7 @@ public final class PlannedPromotion implements Promotion {
   /** Fences once it has drained, and takes writes again when it has held them for too long. */
   public void advance() {
     forced.advance();
+    passOnCopying();
     if (!isUnderWay() || !turns.isAtWork()) {
       return;
     }
@@ -180,6 +236,24 @@ public final class PlannedPromotion implements Promotion {
       long follower = drainingFor;
       drainingFor = 0;
       turnAsOwner(Lineage.Role.FENCED, follower);
+    }
+  }
+
+  /**
+   * A log that has lost its release begins to copy by the coordinators' record, which only this
+   * group has. The round moves no seq, or the source's images would be behind it.
+   */
+  private void passOnCopying() {
+    Lineage own = lineage();
+    if (!hasPassedOnCopying
+        && own.role() == Lineage.Role.COPYING
+        && own.timeline() > 0
+        && !builders.all().isEmpty()
+        && turns.isSettled()
+        && turns.mayLog()) {
+      long offset =
+          tail.staged().history().lastRoundEpoch().value() - tail.nextId().epoch().value();
+      hasPassedOnCopying = turns.log(own.withOffset(offset));
     }
   }
 

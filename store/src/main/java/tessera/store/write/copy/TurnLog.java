@@ -58,12 +58,12 @@ public final class TurnLog {
     return writer.drain() && mayLog();
   }
 
-  /** Does nothing if the disk is full. */
-  void log(Lineage next) {
+  /** Does nothing, and gives false, if the disk is full. */
+  boolean log(Lineage next) {
     try {
       tail.append(rounds == null ? new Edit.Turn(next) : rounds.turn(next), List.of());
     } catch (DiskFullException evenWithBallast) {
-      return;
+      return false;
     }
     LOG.info(
         "This cluster is {} in timeline {}, at seq {}",
@@ -71,5 +71,6 @@ public final class TurnLog {
         next.timeline(),
         tail.staged().seq());
     writer.onTurn();
+    return true;
   }
 }
