@@ -200,6 +200,27 @@ class DisasterTest extends FollowerScenario {
   }
 
   @Test
+  void theTimeVouchedForNeverReachesBackPastTheDeposing() {
+    playSeeds(
+        4,
+        () -> {
+          startBoth();
+          var cut = drop(link);
+          force();
+          cluster.runFor(world.dice().millis(0, 250));
+          cut.lift();
+          cluster.await("the old region is deposed", follower::isDeposed);
+          long deposedNanos = world.nanos();
+          for (int i = 0; i < 30; i++) {
+            assertThat(keptMillisOf(cluster, "key" + i))
+                .as("the time vouched for")
+                .isLessThanOrEqualTo(Duration.ofNanos(world.nanos() - deposedNanos).toMillis());
+            cluster.runFor(ofMillis(20));
+          }
+        });
+  }
+
+  @Test
   void anOperatorMaySayThatTheSourceIsGone() {
     startBoth();
     drop(link);

@@ -67,6 +67,10 @@ public final class EpochWriter extends LogWriter {
   private final PlannedPromotion promotion;
   private long servedMillis;
   private boolean committedSinceTick;
+
+  /** A turn may date a loss of keys, and less than a whole tick has passed since. */
+  private boolean hasTurnedSinceTick;
+
   private boolean betweenFlushesSinceTick;
   private boolean reachable = true;
   private boolean raisingFloor;
@@ -387,9 +391,14 @@ public final class EpochWriter extends LogWriter {
   @Override
   void onTick() {
     boolean canCommit = reachable && (committedSinceTick || tail.isCommitted());
-    if (phase == Phase.SERVING && canCommit && betweenFlushesSinceTick && isOwnWriter()) {
+    if (phase == Phase.SERVING
+        && canCommit
+        && betweenFlushesSinceTick
+        && isOwnWriter()
+        && !hasTurnedSinceTick) {
       servedMillis += TICK.toMillis();
     }
+    hasTurnedSinceTick = false;
     committedSinceTick = false;
     betweenFlushesSinceTick = false;
     if (builders.all().stream()
@@ -442,6 +451,7 @@ public final class EpochWriter extends LogWriter {
     @Override
     public void onTurn() {
       servedMillis = loggedMillis();
+      hasTurnedSinceTick = true;
       takeUpRole();
     }
   }
