@@ -136,7 +136,7 @@ final class MessageRouter {
       case FollowMessage.Promote command -> parts.link.onPromote(command);
       case FollowMessage.Depose news -> parts.link.onDepose(news);
       case FollowMessage.AskIfDeposed ask -> parts.link.onAskIfDeposed(ask);
-      case FollowMessage.KnownClusters news -> parts.link.onKnownClusters(news);
+      case FollowMessage.KnownClusters news -> parts.link.onKnownClusters(from, news);
       case LinkMessage _, FollowMessage _ -> {}
       case Follow _,
           Leave _,

@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import tessera.cluster.group.Member;
+import tessera.store.config.Formats;
 import tessera.store.follow.KnownCluster;
 
 /**
@@ -19,8 +22,14 @@ public final class ClusterLeases {
   /** With no more than this left of a lease, all of the grantor's nodes are asked. */
   private static final Duration RENEW_ANYWHERE = Duration.ofMillis(2_500);
 
-  /** On the elapsed clock. {@code peer} is where its grantor is. */
-  private record Lease(long untilNanos, String peer) {}
+  /**
+   * On the elapsed clock. {@code peer} is where its grantor is, and {@code reads} what all its
+   * nodes read.
+   */
+  private record Lease(long untilNanos, String peer, Formats reads) {}
+
+  /** What this cluster's nodes all read, by a primary's last survey, and the runs that it found. */
+  public record Readers(Formats formats, Set<Member> runs) {}
 
   private final LocalNode self;
   private final Map<Long, Lease> leases = new HashMap<>();
@@ -29,6 +38,7 @@ public final class ClusterLeases {
   private OptionalLong askedAllAtNanos = OptionalLong.empty();
 
   private long askedAtNanos;
+  private Optional<Readers> ownReaders = Optional.empty();
 
   /** A partition's node does not ask, and so reports its primary's word. */
   private List<Long> silentToThePrimary = List.of();
@@ -49,16 +59,30 @@ public final class ClusterLeases {
     leases.values().removeIf(lease -> lease.untilNanos - now <= 0);
   }
 
-  public void grant(long clusterId, String peer, long untilNanos) {
+  public void grant(long clusterId, String peer, long untilNanos, Formats reads) {
     leases.merge(
         clusterId,
-        new Lease(untilNanos, peer),
+        new Lease(untilNanos, peer, reads),
         (old, next) -> next.untilNanos - old.untilNanos > 0 ? next : old);
   }
 
   /** The address of the node that gave this cluster's lease, if it answered the last question. */
   public Optional<String> recentGrantorOf(long clusterId) {
     return leaseOf(clusterId, RENEW_ANYWHERE).map(Lease::peer);
+  }
+
+  /** The formats that all of that cluster's nodes read, unless it is silent, as one of 0.6.0 is. */
+  public Optional<Formats> formatsReadBy(long clusterId) {
+    return leaseOf(clusterId, Duration.ZERO).map(Lease::reads);
+  }
+
+  /** On the primary, while they read newer formats than the cluster uses. */
+  public Optional<Readers> ownReaders() {
+    return ownReaders;
+  }
+
+  public void setOwnReaders(Optional<Readers> readers) {
+    ownReaders = readers;
   }
 
   private Optional<Lease> leaseOf(long clusterId, Duration leastLeft) {

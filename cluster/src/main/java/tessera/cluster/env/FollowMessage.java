@@ -6,6 +6,7 @@ import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
 import tessera.store.checkpoint.Image;
+import tessera.store.config.Formats;
 import tessera.store.follow.KnownCluster;
 import tessera.store.id.Lineage;
 import tessera.store.id.LogPosition;
@@ -104,6 +105,7 @@ public sealed interface FollowMessage extends Message {
    * @param owner itself, or the heir to which it has last handed over
    * @param release the recorded one by which it has, if the heir could act on that
    * @param leaseNanos it is not promoted by force until this long after it was asked
+   * @param reads the newest formats that all its nodes are known to read
    */
   record Account(
       long id,
@@ -111,6 +113,7 @@ public sealed interface FollowMessage extends Message {
       @Nullable Ownership owner,
       @Nullable Lineage release,
       long leaseNanos,
+      Formats reads,
       List<KnownCluster> known)
       implements FollowMessage {}
 

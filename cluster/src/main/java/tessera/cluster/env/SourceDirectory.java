@@ -10,6 +10,7 @@ import tessera.cluster.group.ClusterRecord;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
 import tessera.store.id.GroupId;
+import tessera.store.id.Lineage;
 
 /**
  * The nodes and the primary of the cluster that this one follows, as far as this node has heard.
@@ -79,6 +80,13 @@ public final class SourceDirectory {
         .heirId()
         .filter(_ -> self.follows())
         .filter(id -> recorded().filter(own -> own.clusterId() == id).isEmpty());
+  }
+
+  /** The owner whose writes this cluster does not copy, and so would give up if it were forced. */
+  public Optional<Long> uncopiedOwnerId() {
+    Lineage lineage = self.store().lineage();
+    return otherHeirId()
+        .or(() -> Optional.of(lineage.heir()).filter(_ -> lineage.role() == Lineage.Role.RELAYING));
   }
 
   public List<Member> members(GroupId group) {

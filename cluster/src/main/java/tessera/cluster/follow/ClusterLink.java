@@ -127,7 +127,7 @@ public final class ClusterLink {
   /** See {@link tessera.cluster.api.Service#promote}. */
   public void promote(
       PromotionTerms terms, OptionalLong givenUpId, CompletableFuture<Promoted> result) {
-    new PromoteRequest(context, terms, givenUpId, result).start();
+    new PromoteRequest(context, terms, givenUpId, result).step();
   }
 
   /** See {@link tessera.cluster.api.Service#removeCluster}. Throws a {@link Refusal}. */
@@ -136,8 +136,8 @@ public final class ClusterLink {
     return clusterId;
   }
 
-  public void onKnownClusters(FollowMessage.KnownClusters news) {
-    watch.onKnownClusters(news);
+  public void onKnownClusters(Member from, FollowMessage.KnownClusters news) {
+    watch.onKnownClusters(from, news);
   }
 
   public void onDepose(FollowMessage.Depose news) {

@@ -15,6 +15,7 @@ import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
 import tessera.cluster.role.NodeContext;
 import tessera.index.Refusal;
+import tessera.store.config.Config;
 import tessera.store.config.Formats;
 import tessera.store.follow.FollowersFile;
 import tessera.store.follow.KnownCluster;
@@ -38,6 +39,7 @@ final class ClusterWatch {
   private final Supplier<Source> own;
   private final IntervalTimer asking;
   private final SentTimes asked;
+  private @Nullable Member lastToShare;
 
   ClusterWatch(NodeContext context, Promoter promoter, Supplier<Source> own) {
     this.context = context;
@@ -135,6 +137,7 @@ final class ClusterWatch {
               owner(),
               promoter.openRelease().orElse(null),
               lease.get().toNanos(),
+              formatsRead(),
               known.list());
       self.sendToAnyAt(ask.replyTo(), ask.clusterId(), answer);
     } else if (!ask.wasPassedOn()) {
@@ -142,6 +145,17 @@ final class ClusterWatch {
           .filter(primary -> !primary.equals(self.member()))
           .ifPresent(primary -> self.send(primary, ask.passedOn()));
     }
+  }
+
+  private Formats formatsRead() {
+    return self.clusterLeases()
+        .ownReaders()
+        .map(ClusterLeases.Readers::formats)
+        .orElseGet(this::formats);
+  }
+
+  private Formats formats() {
+    return self.store().config().map(Config::formats).orElse(Formats.PREVIOUS);
   }
 
   private @Nullable Ownership owner() {
@@ -162,14 +176,16 @@ final class ClusterWatch {
     asked
         .sentAtNanos(account.id())
         .ifPresent(
-            at -> self.clusterLeases().grant(clusterId, from.peer(), at + account.leaseNanos()));
+            at ->
+                self.clusterLeases()
+                    .grant(clusterId, from.peer(), at + account.leaseNanos(), account.reads()));
     Optional.ofNullable(account.release()).ifPresent(it -> promoter.onReleaseOf(clusterId, it));
   }
 
   private void shareAtHome() {
     Member primary = self.directory().primary().orElse(null);
     Ownership otherOwner = self.store().identity().otherOwner().orElse(null);
-    if (primary == null || !canShare() || (otherOwner == null && known.list().isEmpty())) {
+    if (primary == null || (otherOwner == null && known.list().isEmpty())) {
       return;
     }
     var news =
@@ -179,13 +195,14 @@ final class ClusterWatch {
             ? Stream.concat(self.others(), self.directory().allMembers().stream())
             : Stream.of(primary);
     listeners
-        .filter(node -> !node.name().equals(self.name()))
+        .filter(node -> !node.name().equals(self.name()) && readsTheList(node))
         .distinct()
         .forEach(node -> self.send(node, news));
   }
 
   /** From a node of this cluster. */
-  void onKnownClusters(FollowMessage.KnownClusters news) {
+  void onKnownClusters(Member from, FollowMessage.KnownClusters news) {
+    lastToShare = from;
     news.known().forEach(this::learn);
     Optional.ofNullable(news.otherOwner()).ifPresent(self.deposition()::hear);
     self.clusterLeases().setSilentToThePrimary(news.silent());
@@ -193,8 +210,10 @@ final class ClusterWatch {
 
   /** See {@link tessera.cluster.api.Service#removeCluster}. */
   void remove(long clusterId) {
-    if (!canShare()) {
-      throw Formats.needsThisRelease("removing a cluster");
+    if (!formats().hasLog(Formats.SEVENTH_LOG)
+        && self.directory().primary().filter(this::readsTheList).isEmpty()) {
+      throw Refusal.Code.UNAVAILABLE.because(
+          "removing a cluster needs every node of this one to run this release; try again 10 s after the last is upgraded");
     } else if (known.find(clusterId).isEmpty()) {
       throw Refusal.Code.INVALID_REQUEST.because(
           "cluster: this node knows no other cluster " + clusterId);
@@ -208,8 +227,11 @@ final class ClusterWatch {
     shareAtHome();
   }
 
-  private boolean canShare() {
-    return self.store().config().filter(it -> it.formats().hasLog(Formats.SEVENTH_LOG)).isPresent();
+  /** A node of 0.6.0 does not. Until the formats rise, the primary begins once none is left. */
+  private boolean readsTheList(Member node) {
+    return formats().hasLog(Formats.SEVENTH_LOG)
+        || node.equals(lastToShare)
+        || self.clusterLeases().ownReaders().filter(it -> it.runs().contains(node)).isPresent();
   }
 
   private void learn(KnownCluster other) {

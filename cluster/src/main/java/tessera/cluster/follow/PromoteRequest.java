@@ -49,26 +49,20 @@ final class PromoteRequest {
     this.followedAtNanos = sinceNanos - FOR_DEPOSING.toNanos();
   }
 
-  void start() {
-    if (self.store().lineage().role() == Lineage.Role.RELAYING
-        && (terms == PromotionTerms.PLANNED || self.source().workingPrimary().isPresent())) {
-      refuse(
-          "this cluster has handed over to one of another layout, and no longer copies; to go back, make a new follower");
-    } else {
-      step();
-    }
-  }
-
-  private void step() {
+  void step() {
     Lineage lineage = self.store().lineage();
     long now = self.loop().elapsedNanos();
     boolean hasRivals = !lineage.succession().rivals().isEmpty();
     boolean dropsRivals = hasRivals && terms == PromotionTerms.SOURCE_IS_GONE;
     boolean awaitsRivals = hasRivals && now - followedAtNanos < FOR_DEPOSING.toNanos();
     boolean isOverdue = now - sinceNanos >= PATIENCE.toNanos();
-    Optional<Long> heir = self.source().otherHeirId().filter(id -> !id.equals(givenUpId));
+    Optional<Long> heir = self.source().uncopiedOwnerId().filter(id -> !id.equals(givenUpId));
     if (self.deposition().hasHappened()) {
       refuse(Deposition.NOTICE);
+    } else if (lineage.role() == Lineage.Role.RELAYING
+        && (terms == PromotionTerms.PLANNED || self.source().workingPrimary().isPresent())) {
+      refuse(
+          "this cluster has handed over to one of another layout, and no longer copies; to go back, make a new follower");
     } else if (heir.isPresent()) {
       refuse(objectionTo(heir.get()));
     } else if (isOwnerSince(lineage, now) && !dropsRivals && (isOverdue || !awaitsRivals)) {
@@ -90,7 +84,7 @@ final class PromoteRequest {
   }
 
   private String objectionTo(long heirId) {
-    return "this cluster's source has handed over to cluster %d, which %s, and whose writes this one lacks. Use that cluster, or make a new follower of it; to go on without its writes, add --accept-data-loss --give-up %1$d"
+    return "the writes have been handed over to cluster %d, which %s, and this one lacks all since. Use that cluster, or make a new follower of it; to go on without its writes, add --accept-data-loss --give-up %1$d"
         .formatted(
             heirId,
             self.clusterLeases().silent().contains(heirId) ? "does not answer" : "is running");

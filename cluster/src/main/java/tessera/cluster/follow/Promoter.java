@@ -75,7 +75,7 @@ final class Promoter {
 
   void onPromote(FollowMessage.Promote command) {
     Lineage lineage = self.store().lineage();
-    Optional<Long> heir = self.source().otherHeirId();
+    Optional<Long> heir = self.source().uncopiedOwnerId();
     if (command.timeline() != lineage.timeline()
         || (heir.isPresent() && !heir.get().equals(command.givenUpId()))) {
       return;

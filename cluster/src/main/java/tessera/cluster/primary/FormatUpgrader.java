@@ -7,24 +7,31 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.cluster.api.ClusterStatus;
+import tessera.cluster.env.ClusterLeases;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Coordinator.Sighting;
+import tessera.cluster.group.Member;
 import tessera.cluster.role.NodeContext;
 import tessera.store.config.Config;
 import tessera.store.config.ConfigChange;
 import tessera.store.config.Formats;
+import tessera.store.follow.KnownCluster;
 import tessera.store.write.StoreWriter;
 
 /**
  * Raises the cluster's formats once every node of every group reads newer ones. A node that is
  * stopped counts until an operator removes it, since it may come back with its old release. It asks
  * the nodes only while the primary itself reads newer ones, which is during a rollout.
+ *
+ * <p>Followers copy the formats, so an owner also waits for every other cluster of its history. A
+ * follower only reports what its nodes read.
  */
 final class FormatUpgrader {
   private static final Logger LOG = LoggerFactory.getLogger(FormatUpgrader.class);
@@ -50,6 +57,7 @@ final class FormatUpgrader {
     this.survey = survey;
     this.polling = new IntervalTimer(self, POLL);
     this.complaints = new IntervalTimer(self, STEADY);
+    self.clusterLeases().setOwnReaders(Optional.empty());
   }
 
   void tick() {
@@ -62,6 +70,7 @@ final class FormatUpgrader {
   private void poll(Optional<List<Sighting>> known) {
     if (known.isEmpty()) {
       agreed = null;
+      self.clusterLeases().setOwnReaders(Optional.empty());
       return;
     }
     survey.accept(status -> polled(known.get(), status));
@@ -85,7 +94,11 @@ final class FormatUpgrader {
     if (!absent.isEmpty() && isNewer(common) && complaints.isDue()) {
       LOG.warn("The formats wait for {}. Start them, or run `tessera remove` for each", absent);
     }
-    if (!context.coordination().isInTouch() || !absent.isEmpty() || !isNewer(common)) {
+    boolean isReadHere = context.coordination().isInTouch() && absent.isEmpty() && isNewer(common);
+    self.clusterLeases()
+        .setOwnReaders(
+            isReadHere ? Optional.of(new ClusterLeases.Readers(common, runs())) : Optional.empty());
+    if (!isReadHere || self.follows() || !isReadElsewhere(common)) {
       agreed = null;
     } else if (!common.equals(agreed)) {
       agreed = common;
@@ -94,6 +107,33 @@ final class FormatUpgrader {
       LOG.info("Every node reads {}; moving on to them", common);
       writer.reconfigure(new ConfigChange.RaiseFormats(common), _ -> {});
     }
+  }
+
+  private Set<Member> runs() {
+    return Stream.of(
+            self.others(), self.directory().allMembers().stream(), Stream.of(self.member()))
+        .flatMap(nodes -> nodes)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isReadElsewhere(Formats formats) {
+    ClusterLeases leases = self.clusterLeases();
+    List<Long> awaited =
+        leases.ofThisHistory().stream()
+            .map(KnownCluster::clusterId)
+            .filter(
+                id ->
+                    leases
+                        .formatsReadBy(id)
+                        .filter(read -> read.max(formats).equals(read))
+                        .isEmpty())
+            .toList();
+    if (!awaited.isEmpty() && complaints.isDue()) {
+      LOG.warn(
+          "The formats wait for the clusters {}. Upgrade them, or stop each and run `tessera remove --cluster`",
+          awaited);
+    }
+    return awaited.isEmpty();
   }
 
   private boolean isNewer(Formats formats) {

@@ -2,6 +2,7 @@ package tessera.sim.chaos;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.env.FollowMessage;
@@ -78,7 +79,12 @@ final class Disaster {
           Machine asked = dice.pick(dice.pick(sides).machines());
           if (asked.isRunning()) {
             world.note(() -> "*** " + asked + " is asked to promote its cluster by force");
-            var _ = asked.call(node -> node.promote(PromotionTerms.ACCEPT_DATA_LOSS));
+            Lineage own = asked.store().lineage();
+            OptionalLong heir =
+                own.role() == Lineage.Role.RELAYING
+                    ? OptionalLong.of(own.heir())
+                    : OptionalLong.empty();
+            var _ = asked.call(node -> node.promote(PromotionTerms.ACCEPT_DATA_LOSS, heir));
           }
           forceSoon(sides);
         });

@@ -209,8 +209,9 @@ class DisasterTest extends FollowerScenario {
           force();
           cluster.runFor(world.dice().millis(0, 250));
           cut.lift();
-          cluster.await("the old region is deposed", follower::isDeposed);
-          long deposedNanos = world.nanos();
+          awaitDeposed();
+          // Its word came before the commit of that.
+          long deposedNanos = world.nanos() - ofMillis(20).toNanos();
           for (int i = 0; i < 30; i++) {
             assertThat(keptMillisOf(cluster, "key" + i))
                 .as("the time vouched for")

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.cluster.api.PromotionTerms;
 import tessera.cluster.api.ReadConsistency;
 import tessera.index.Refusal;
 import tessera.index.listing.Partitioner;
@@ -114,6 +115,33 @@ class OtherLayoutTest extends FollowerScenario {
     assertHasJustThoseListings(follower);
     assertThat(refusalOf(follower.primary(), after(before))).isEmpty();
     assertThat(refusalOf(follower.primary(), after(lost))).contains(Refusal.Code.WRITE_LOST);
+  }
+
+  @Test
+  void theOldClusterIsForcedOnlyIfItsHeirIsGivenUp() {
+    start(Layout.of(2).withPartitions(partitions));
+    startFollower(cluster.layout().withPartitions(followers));
+    promote();
+    cluster.save(W);
+    OptionalLong heir = OptionalLong.of(cluster.primary().store().identity().clusterId());
+    cluster.expectForcedPromotion();
+    var cut = drop(link);
+    cluster.runFor(ofSeconds(2));
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> ask(follower, PromotionTerms.ACCEPT_DATA_LOSS))
+        .withMessageContaining("--give-up " + heir.getAsLong());
+
+    var named = p.call(node -> node.promote(PromotionTerms.ACCEPT_DATA_LOSS, heir));
+    cluster.runFor(ofSeconds(1));
+    cut.lift();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> cluster.await(named))
+        .withMessageContaining("no longer copies");
+
+    drop(link);
+    cluster.runFor(ofSeconds(3));
+    cluster.await(p.call(node -> node.promote(PromotionTerms.ACCEPT_DATA_LOSS, heir)));
   }
 
   @Test
