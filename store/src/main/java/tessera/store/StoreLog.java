@@ -1,5 +1,6 @@
 package tessera.store;
 
+import java.util.Collection;
 import java.util.Optional;
 import tessera.index.io.CorruptDataException;
 import tessera.store.blob.BlobStore;
@@ -20,6 +21,7 @@ import tessera.store.log.ReadableLog;
 import tessera.store.log.RecordReader;
 import tessera.store.manifest.FollowState;
 import tessera.store.manifest.Manifest;
+import tessera.store.part.Blob;
 import tessera.store.write.StoreWriter;
 
 /**
@@ -71,6 +73,11 @@ public final class StoreLog implements ReadableLog {
   @Override
   public LogPosition retainedAfter() {
     return current.log().retainedAfter();
+  }
+
+  /** The files that the records after a position need, in their order. */
+  public Collection<Blob> needsAfter(LogPosition position) {
+    return current.log().needsAfter(position);
   }
 
   /** Whether this log has or had that very record, and so all that came before it. */

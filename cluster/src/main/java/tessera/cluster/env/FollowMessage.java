@@ -59,7 +59,8 @@ public sealed interface FollowMessage extends Message {
   record Start(long session, StreamPosition position) implements FollowMessage {}
 
   /** The answer to a heartbeat, with the merges' outputs that can be copied ahead. */
-  record Exporting(long session, List<Blob> offers) implements FollowMessage {}
+  record Exporting(long session, List<Blob> offers, @Nullable Outlook outlook)
+      implements FollowMessage {}
 
   /** Within a split: asks the builder that pulls for all about these files of the source. */
   record AskLoan(List<Blob> files) implements FollowMessage {}

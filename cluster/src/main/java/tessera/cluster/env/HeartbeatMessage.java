@@ -68,7 +68,8 @@ public sealed interface HeartbeatMessage extends Message {
       List<Blob> offers,
       @JsonProperty("standing") ParentStatus parentStatus,
       SnapshotPins pins,
-      @Nullable FreshnessProof primarysProof)
+      @Nullable FreshnessProof primarysProof,
+      @Nullable Outlook outlook)
       implements HeartbeatMessage {}
 
   /**

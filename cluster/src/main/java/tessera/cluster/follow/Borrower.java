@@ -13,6 +13,7 @@ import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.Outlook;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.BlobFetcher;
 import tessera.store.id.GroupId;
@@ -106,7 +107,8 @@ final class Borrower implements BlobFetcher.Listener {
     if (areOfAnImage) {
       fetcher.wantCopy(lender, ready);
     } else {
-      fetcher.wantMerged(lender, awaited.stream().filter(ready::contains).toList(), ready);
+      fetcher.wantMerged(
+          lender, awaited.stream().filter(ready::contains).toList(), ready, Outlook.NONE);
     }
     return needed.stream().filter(declined::contains).toList();
   }

@@ -21,9 +21,11 @@ import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.LogMessage;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.Outlook;
 import tessera.cluster.env.Timeouts;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.BlobFetcher;
+import tessera.cluster.replication.Outlooks;
 import tessera.cluster.replication.RecordAssembler;
 import tessera.cluster.replication.RecordLender;
 import tessera.cluster.replication.RemoteLog;
@@ -89,6 +91,10 @@ final class StreamPuller implements BlobFetcher.Listener {
   private @Nullable Member peer;
   private @Nullable Session session;
   private List<Blob> offers = List.of();
+
+  /** Those of its files that this group takes are among the offers too. */
+  private Outlook outlook = Outlook.NONE;
+
   private Duration patience = FIRST_PATIENCE;
   private long heardAt;
   private int turn;
@@ -245,7 +251,12 @@ final class StreamPuller implements BlobFetcher.Listener {
       }
       case FollowMessage.Exporting news when isOf(open, news.session()) -> {
         patience = isBorrowing() ? patience : FIRST_PATIENCE;
-        offers = stream.expect(news.offers());
+        outlook = Outlooks.withinRoom(self, news.outlook());
+        offers =
+            stream.expect(
+                Stream.concat(news.offers().stream(), outlook.files().stream())
+                    .distinct()
+                    .toList());
         if (open.log != null && !isBorrowing()) {
           Optional<LogPosition> lackingAfter = stream.lackingAfter();
           refusals = lackingAfter.isEmpty() ? 0 : refusals;
@@ -360,8 +371,14 @@ final class StreamPuller implements BlobFetcher.Listener {
     if (hasImage) {
       fetcher.wantCopy(peer, lacking);
     } else {
-      List<Blob> ahead = Stream.concat(lacking.stream(), offered.stream()).toList();
-      fetcher.wantMerged(peer, awaited.stream().filter(lacking::contains).toList(), ahead);
+      Outlook further =
+          outlook.only(offers::contains).renamed(stream::local).only(offered::contains);
+      List<Blob> furtherFiles = further.files();
+      List<Blob> ahead =
+          Stream.concat(
+                  lacking.stream(), offered.stream().filter(blob -> !furtherFiles.contains(blob)))
+              .toList();
+      fetcher.wantMerged(peer, awaited.stream().filter(lacking::contains).toList(), ahead, further);
     }
   }
 

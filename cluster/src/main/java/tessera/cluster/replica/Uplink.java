@@ -15,8 +15,10 @@ import tessera.cluster.env.LocalNode;
 import tessera.cluster.env.LogMessage.Append;
 import tessera.cluster.env.LogMessage.Decline;
 import tessera.cluster.env.Message;
+import tessera.cluster.env.Outlook;
 import tessera.cluster.group.Member;
 import tessera.cluster.replication.CopyAttempts;
+import tessera.cluster.replication.Outlooks;
 import tessera.cluster.replication.SilentChildren;
 import tessera.cluster.replication.StateTransfer;
 import tessera.cluster.replication.Subscription;
@@ -49,6 +51,7 @@ final class Uplink {
   private Subscription subscription;
   private @Nullable StateTransfer transfer;
   private List<Blob> offers = List.of();
+  private Outlook outlook = Outlook.NONE;
   private List<String> path = List.of();
   private long wellAt;
   private long answeredAt;
@@ -128,13 +131,16 @@ final class Uplink {
   void onProbeReply(ProbeReply probeReply, long vouchAgeNanos) {
     path = probeReply.path();
     offers = probeReply.offers();
+    outlook = Outlooks.withinRoom(self, probeReply.outlook());
     answeredAt = self.now();
     if (!ParentSelector.isStale(probeReply.lagNanos(), path)) {
       wellAt = Math.max(wellAt, self.now() - vouchAgeNanos);
     }
     if (transfer == null && subscription.isAccepted()) {
       boolean waits = !subscription.upcoming().isEmpty();
-      unusedBlobs.review(ahead(), waits ? Long.MAX_VALUE : context.freshness().lagNanos());
+      List<Blob> wanted = ahead();
+      wanted.addAll(outlook.files());
+      unusedBlobs.review(wanted, waits ? Long.MAX_VALUE : context.freshness().lagNanos());
       if (context.freshness().isServing()) {
         copies.succeeded();
       }
@@ -178,6 +184,7 @@ final class Uplink {
 
   /** Acknowledgements belong to one epoch, so the stream starts again. */
   void onNewEpoch() {
+    outlook = Outlook.NONE;
     subscription.close();
     offers = List.of();
   }
@@ -197,7 +204,8 @@ final class Uplink {
     subscription.retry();
     context
         .fetcher()
-        .wantMerged(parent, subscription.awaited().map(List::of).orElse(List.of()), ahead());
+        .wantMerged(
+            parent, subscription.awaited().map(List::of).orElse(List.of()), ahead(), outlook);
   }
 
   void close() {

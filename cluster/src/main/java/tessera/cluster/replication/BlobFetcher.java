@@ -1,6 +1,7 @@
 package tessera.cluster.replication;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
 import tessera.cluster.env.FileMessage.AskChunk;
 import tessera.cluster.env.FileMessage.Chunk;
 import tessera.cluster.env.LocalNode;
+import tessera.cluster.env.Outlook;
 import tessera.cluster.group.Member;
 import tessera.store.blob.MergeDelta;
 import tessera.store.part.Blob;
@@ -27,9 +30,23 @@ import tessera.store.part.Blobs;
  *
  * <p>A node that follows the log has a merge's inputs, so it asks for {@link MergeDelta}s. If
  * anything goes wrong with those, it asks for the same blob in whole chunks.
+ *
+ * <p>The chunks of one blob travel, are assembled and are written at the same time.
  */
 public final class BlobFetcher {
   private static final int AT_ONCE = 3;
+
+  /** So many of an {@link Outlook}'s files come beside those. */
+  private static final int FURTHER_AT_ONCE = 2;
+
+  /** Chunks that take longer show a full link, which an outlook's files must not fill further. */
+  private static final Duration FULL_LINK = Duration.ofMillis(250);
+
+  /** So many chunks are assembled ahead of the file's end, and written by one job. */
+  private static final int RUN_CHUNKS = 8;
+
+  /** How often a delta that nothing waits for looks whether its sources have come. */
+  private static final Duration SOURCES_POLL = Duration.ofMillis(5);
 
   /** With this many files waiting, copies are falling behind, and can no longer give way. */
   private static final int BACKLOG = 3 * AT_ONCE;
@@ -43,7 +60,10 @@ public final class BlobFetcher {
   /** A transfer may be looked at only once a tick, and then makes up for this much time. */
   private static final long MOST_CREDIT_NANOS = Duration.ofMillis(30).toNanos();
 
-  /** The chunks of a file that are on their way from a far zone: 120 MB/s at 70 ms. */
+  /**
+   * The chunks of a file that are on their way from a far zone: 120 MB/s at 70 ms. There are twice
+   * as many while deltas halve them.
+   */
   private static final int FAR_CHUNKS = 16;
 
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(500);
@@ -102,24 +122,30 @@ public final class BlobFetcher {
    * Works on the first few of these that are not yet held, and on no others. Call it every tick.
    */
   public void want(Member peer, List<Blob> wanted) {
-    want(peer, wanted, List.of(), false, false);
+    want(peer, wanted, List.of(), Outlook.NONE, false, false);
   }
 
   /** The same, for a copy of the whole index, which gives way to the peer's answers to shoppers. */
   public void wantCopy(Member peer, List<Blob> wanted) {
-    want(peer, wanted, List.of(), false, true);
+    want(peer, wanted, List.of(), Outlook.NONE, false, true);
   }
 
   /**
    * The same, for the outputs of merges in the peer's log, and for further ones that nothing waits
-   * for yet. Those come oldest first, and give way to the log.
+   * for yet. Those come oldest first, and give way to the log. Beside them it works on the first
+   * few of the outlook's files whose sources are here.
    */
-  public void wantMerged(Member peer, List<Blob> needed, List<Blob> ahead) {
-    want(peer, needed, ahead, true, false);
+  public void wantMerged(Member peer, List<Blob> needed, List<Blob> ahead, Outlook outlook) {
+    want(peer, needed, ahead, outlook, true, false);
   }
 
   private void want(
-      Member peer, List<Blob> needed, List<Blob> ahead, boolean byDelta, boolean allGiveWay) {
+      Member peer,
+      List<Blob> needed,
+      List<Blob> ahead,
+      Outlook outlook,
+      boolean byDelta,
+      boolean allGiveWay) {
     List<Blob> lacking =
         needed.isEmpty() && ahead.isEmpty()
             ? List.of()
@@ -127,8 +153,9 @@ public final class BlobFetcher {
                 .filter(blob -> !blobs.holds(blob))
                 .distinct()
                 .toList();
-    partlyByDelta.retainAll(lacking);
-    withoutDeltas.retainAll(lacking);
+    List<Blob> foreseen = outlook.files();
+    partlyByDelta.removeIf(blob -> !lacking.contains(blob) && !foreseen.contains(blob));
+    withoutDeltas.removeIf(blob -> !lacking.contains(blob) && !foreseen.contains(blob));
     siblings.review(peer, byDelta ? lacking : List.of());
     for (Transfer transfer : transfers.values()) {
       if (transfer.isFromSibling && self.passed(SILENT_SIBLING, transfer.movedAt)) {
@@ -143,11 +170,14 @@ public final class BlobFetcher {
         active.put(blob, source);
       }
     }
+    Outlook further = outlook.only(blob -> !active.containsKey(blob) && !blobs.holds(blob));
+    Map<Blob, Member> sources = new HashMap<>(active);
+    further.files().forEach(blob -> sources.put(blob, peer));
     transfers
         .values()
         .removeIf(
             transfer ->
-                !transfer.peer.equals(active.get(transfer.blob))
+                !transfer.peer.equals(sources.get(transfer.blob))
                     || transfer.isFromSibling == transfer.peer.equals(peer));
     for (Map.Entry<Blob, Member> each : active.entrySet()) {
       Blob blob = each.getKey();
@@ -155,6 +185,8 @@ public final class BlobFetcher {
       Transfer transfer =
           transfers.computeIfAbsent(blob, _ -> new Transfer(source, !source.equals(peer), blob));
       transfer.isNeeded = needed.contains(blob);
+      transfer.isFurther = false;
+      transfer.readableBytes = blob.lengthBytes();
       // A follower's source waits for no copy, so the follower's log is about to.
       boolean isPressing = transfer.isNeeded || lacking.size() >= BACKLOG || self.follows();
       transfer.givesWay = allGiveWay || !isPressing;
@@ -164,12 +196,36 @@ public final class BlobFetcher {
       }
       transfer.advance();
     }
+    wantFurther(peer, further);
+  }
+
+  /** One that waits for its sources leaves its turn to the next, and keeps what it has. */
+  private void wantFurther(Member peer, Outlook further) {
+    Map<Blob, Long> readableBytes = new LinkedHashMap<>();
+    further.logged().forEach(blob -> readableBytes.put(blob, blob.lengthBytes()));
+    further.arriving().forEach(each -> readableBytes.put(each.blob(), each.readableBytes()));
+    int turns = FURTHER_AT_ONCE;
+    for (Map.Entry<Blob, Long> each : readableBytes.entrySet()) {
+      Blob blob = each.getKey();
+      Transfer transfer = transfers.computeIfAbsent(blob, _ -> new Transfer(peer, false, blob));
+      transfer.isNeeded = false;
+      transfer.isFurther = true;
+      transfer.readableBytes = turns > 0 ? each.getValue() : 0;
+      transfer.givesWay = !further.logged().contains(blob) && !self.follows();
+      transfer.byDelta = !withoutDeltas.contains(blob);
+      if (!transfer.givesWay) {
+        blobs.hurry(blob);
+      }
+      transfer.advance();
+      turns -= transfer.lackedSourcesAt.isEmpty() && blobs.received(blob) < each.getValue() ? 1 : 0;
+    }
   }
 
   /** Whether the peer has sent nothing of some wanted blob for this long. */
   public boolean isStalledFor(Duration time) {
     return transfers.values().stream()
-        .anyMatch(transfer -> !transfer.isFromSibling && self.passed(time, transfer.movedAt));
+        .filter(transfer -> !transfer.isFromSibling && !transfer.isFurther)
+        .anyMatch(transfer -> self.passed(time, transfer.movedAt));
   }
 
   public void wantNothing() {
@@ -217,40 +273,18 @@ public final class BlobFetcher {
     return Long.highestOneBit(blob.lengthBytes() / Blobs.CHUNK_BYTES);
   }
 
-  private void follow(Chunk chunk, MergeDelta delta) {
-    Blob blob = chunk.blob();
-    writing.add(blob);
-    partlyByDelta.add(blob);
-    self.store()
-        .deltas()
-        .follow(
-            blob,
-            chunk.offset(),
-            delta,
-            chunk.bytes(),
-            made -> {
-              writing.remove(blob);
-              if (made.isEmpty()) {
-                giveUpDeltas(blob);
-              } else if (transfers.containsKey(blob) && blobs.received(blob) == chunk.offset()) {
-                write(blob, made.get());
-              }
-            });
-  }
-
   /** The next call that wants the blob starts a transfer of whole chunks. */
   private void giveUpDeltas(Blob blob) {
     withoutDeltas.add(blob);
     transfers.remove(blob);
   }
 
-  private void write(Blob blob, byte[] bytes) {
-
+  private void write(Blob blob, List<byte[]> chunks) {
     long before = blobs.received(blob);
     writing.add(blob);
     blobs.write(
         blob,
-        bytes,
+        chunks,
         () -> {
           writing.remove(blob);
           Transfer transfer = transfers.get(blob);
@@ -283,7 +317,20 @@ public final class BlobFetcher {
     private final Blob blob;
     private final NavigableMap<Long, Chunk> early = new TreeMap<>();
     private final Map<Long, Long> firstAskedAt = new HashMap<>();
+    private final Set<Long> assembling = new HashSet<>();
+
+    /** When it last found that the sources of its next delta are not here. */
+    private OptionalLong lackedSourcesAt = OptionalLong.empty();
+
+    /** It asks for no chunk beyond this. */
+    private long readableBytes;
+
+    private int latestChunkBytes = Blobs.CHUNK_BYTES;
     private boolean isNeeded;
+
+    /** Whether only an outlook asks for it. */
+    private boolean isFurther;
+
     private boolean givesWay;
     private boolean byDelta;
     private boolean peerLacksIt;
@@ -322,29 +369,58 @@ public final class BlobFetcher {
           window.arrivedAfter(latestWait.toNanos());
         }
       }
-      early.put(chunk.offset(), chunk);
+      latestChunkBytes = chunk.bytes().length;
+      early.putIfAbsent(chunk.offset(), chunk);
       movedAt = self.now();
       advance();
     }
 
     void advance() {
-      if (writing.contains(blob)) {
-        movedAt = self.now();
-        return;
-      }
       if (blobs.holds(blob)) {
         return;
       }
       long received = blobs.received(blob);
       early.headMap(received).clear();
-      Chunk next = early.get(received);
-      if (next != null) {
+      if (writing.contains(blob) || early.containsKey(received) || received >= readableBytes) {
         movedAt = self.now();
       }
-      askFrom(received);
-      if (next != null) {
-        take(next);
+      // One that gives way leaves the link to others while it works.
+      if (!givesWay || (!writing.contains(blob) && assembling.isEmpty())) {
+        askFrom(received);
       }
+      List<Chunk> run = runFrom(received);
+      List<byte[]> ready =
+          run.stream().takeWhile(chunk -> chunk.delta() == null).map(Chunk::bytes).toList();
+      if (!ready.isEmpty() && !writing.contains(blob)) {
+        write(blob, ready);
+      }
+      assemble(run);
+    }
+
+    /** The first few of the chunks that have come, up to a gap. */
+    private List<Chunk> runFrom(long offset) {
+      List<Chunk> run = new ArrayList<>();
+      for (Chunk next = early.get(offset);
+          next != null && run.size() < RUN_CHUNKS;
+          next = early.get(next.offset() + Blobs.CHUNK_BYTES)) {
+        run.add(next);
+      }
+      return run;
+    }
+
+    /** How many chunks may be on their way. */
+    private long windowChunks(long received) {
+      // The first shows whether the sources are here, and the rest would only wait on the heap.
+      if (isFurther && received == 0) {
+        return 1;
+      }
+      if (self.isFarFrom(peer)) {
+        return latestChunkBytes <= Blobs.CHUNK_BYTES / 2 ? 2 * FAR_CHUNKS : FAR_CHUNKS;
+      }
+      if (isFurther && latestWait.compareTo(FULL_LINK) > 0) {
+        return 1;
+      }
+      return givesWay ? window.chunks() : ChunkWindow.MOST_CHUNKS;
     }
 
     private void askFrom(long received) {
@@ -358,12 +434,11 @@ public final class BlobFetcher {
         askedUpTo = received;
       }
       askedUpTo = Math.max(askedUpTo, received);
-      long chunks =
-          self.isFarFrom(peer) ? FAR_CHUNKS : givesWay ? window.chunks() : ChunkWindow.MOST_CHUNKS;
+      long chunks = windowChunks(received);
       // One that has arrived takes no room on the link, so the next can travel while it is written.
       chunks += early.containsKey(received) ? 1 : 0;
       long limit =
-          Math.min(blob.lengthBytes(), received + (peerLacksIt ? 1 : chunks) * Blobs.CHUNK_BYTES);
+          Math.min(readableBytes, received + (peerLacksIt ? 1 : chunks) * Blobs.CHUNK_BYTES);
       nextAskAt = Math.max(nextAskAt, self.now() - MOST_CREDIT_NANOS);
       while (askedUpTo < limit && !(givesWay && nextAskAt > self.now())) {
         nextAskAt += givesWay ? NANOS_PER_CHUNK : 0;
@@ -377,17 +452,54 @@ public final class BlobFetcher {
      * A delta waits while the log has yet to bring its sources. Once the log waits for the blob, it
      * will bring no more.
      */
-    private void take(Chunk next) {
-      MergeDelta delta = next.delta();
-      if (delta == null) {
-        early.remove(next.offset());
-        write(blob, next.bytes());
-      } else if (byDelta && self.store().deltas().canFollow(delta)) {
-        early.remove(next.offset());
-        follow(next, delta);
-      } else if (isNeeded || !byDelta) {
-        giveUpDeltas(blob);
+    private void assemble(List<Chunk> run) {
+      if (!isNeeded
+          && byDelta
+          && lackedSourcesAt.isPresent()
+          && !self.passed(SOURCES_POLL, lackedSourcesAt.getAsLong())) {
+        return;
       }
+      lackedSourcesAt = OptionalLong.empty();
+      for (Chunk chunk : run) {
+        MergeDelta delta = chunk.delta();
+        if (delta == null || assembling.contains(chunk.offset())) {
+          continue;
+        }
+        if (byDelta && self.store().deltas().canFollow(delta)) {
+          follow(chunk, delta);
+        } else if (isNeeded || !byDelta) {
+          giveUpDeltas(blob);
+          return;
+        } else {
+          lackedSourcesAt = OptionalLong.of(self.now());
+          return;
+        }
+      }
+    }
+
+    private void follow(Chunk chunk, MergeDelta delta) {
+      long offset = chunk.offset();
+      assembling.add(offset);
+      partlyByDelta.add(blob);
+      self.store()
+          .deltas()
+          .follow(
+              blob,
+              offset,
+              delta,
+              chunk.bytes(),
+              made -> {
+                assembling.remove(offset);
+                if (!equals(transfers.get(blob))) {
+                  return;
+                }
+                if (made.isEmpty()) {
+                  giveUpDeltas(blob);
+                } else {
+                  early.put(offset, new Chunk(blob, offset, made.get(), null));
+                  advance();
+                }
+              });
     }
   }
 }

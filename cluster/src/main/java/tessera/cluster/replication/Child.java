@@ -170,6 +170,13 @@ public final class Child {
     return !isHeardWithin(SILENT) || report.settled().contains(offer);
   }
 
+  /** How far it has come, if the window keeps committed records from it. */
+  Optional<LogPosition> heldBackAt() {
+    return log.committed().position().isAfter(sent)
+        ? Optional.of(matched.max(follow.after().position()))
+        : Optional.empty();
+  }
+
   void noteLate() {
     lateAt = OptionalLong.of(self.now());
   }

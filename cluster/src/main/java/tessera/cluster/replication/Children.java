@@ -211,7 +211,8 @@ public final class Children {
             above.offers(),
             parentStatus,
             pinGossip.forChild(),
-            commonSeq.proof()));
+            commonSeq.proof(),
+            child == null ? null : Outlooks.forChild(self, child)));
   }
 
   /** Call it when the log or its commit point has moved. */

@@ -179,7 +179,10 @@ public final class LogExporter {
     }
     if (stream != null && stream.session() == session) {
       stream.onAck(new LogMessage.Ack(session, after.position(), LogPosition.START, null));
-      self.send(to, new FollowMessage.Exporting(session, role.get().offers()));
+      self.send(
+          to,
+          new FollowMessage.Exporting(
+              session, role.get().offers(), Outlooks.forChild(self, stream)));
       feed(stream, /* heartbeat= */ true);
     }
   }
@@ -239,7 +242,7 @@ public final class LogExporter {
     self.send(
         key.puller,
         news == null
-            ? new FollowMessage.Exporting(key.session, List.of())
+            ? new FollowMessage.Exporting(key.session, List.of(), null)
             : new FollowMessage.Copy(key.session, news.contents().image()));
   }
 

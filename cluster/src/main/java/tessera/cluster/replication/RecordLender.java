@@ -76,7 +76,7 @@ public final class RecordLender {
     }
     if (stream.session() == pull.session()) {
       stream.onAck(new LogMessage.Ack(pull.session(), after.position(), LogPosition.START, null));
-      self.send(from, new FollowMessage.Exporting(pull.session(), offers));
+      self.send(from, new FollowMessage.Exporting(pull.session(), offers, null));
       feed(stream, /* heartbeat= */ true);
     }
   }

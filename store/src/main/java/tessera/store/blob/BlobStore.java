@@ -46,6 +46,9 @@ public final class BlobStore implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
   private static final Duration SPARE_LIFETIME = Duration.ofMinutes(10);
 
+  /** A copy that has stood still for so long is not passed on any more. */
+  private static final Duration STALLED = Duration.ofSeconds(10);
+
   private final StoreContext context;
   private final DeltaCache deltas;
   private final Supplier<Optional<IndexView>> newestIndex;
@@ -70,7 +73,7 @@ public final class BlobStore implements Blobs {
       Supplier<Optional<IndexView>> newestIndex) {
     this.newestIndex = newestIndex;
     this.context = context;
-    this.deltas = new DeltaCache(context, this::extentOf, committedParts);
+    this.deltas = new DeltaCache(context, this::extentOf, this::arrivedThrough, committedParts);
     this.progressNanos = context.jobs().nanos();
   }
 
@@ -100,7 +103,12 @@ public final class BlobStore implements Blobs {
   @Override
   public void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done) {
     Held own = find(blob);
-    read(own != null ? own.extent : lent.get(blob), offset, length, done);
+    Extent whole = own != null ? own.extent : lent.get(blob);
+    read(
+        whole != null ? whole : arrivedThrough(blob, offset + length).orElse(null),
+        offset,
+        length,
+        done);
   }
 
   /** As {@link Blobs#read}, of any extent. */
@@ -136,10 +144,26 @@ public final class BlobStore implements Blobs {
   }
 
   @Override
+  public List<Arrival> arrivals() {
+    long now = context.jobs().nanos();
+    return arriving.values().stream()
+        .filter(copy -> copy.incoming.isWriting() || now - copy.since.nanos < STALLED.toNanos())
+        .map(copy -> copy.incoming)
+        .filter(IncomingBlob::isLarge)
+        .map(incoming -> new Arrival(incoming.blob(), incoming.writtenBytes()))
+        .toList();
+  }
+
+  @Override
   public void write(Blob blob, byte[] bytes, Runnable done) {
+    write(blob, List.of(bytes), done);
+  }
+
+  @Override
+  public void write(Blob blob, List<byte[]> chunks, Runnable done) {
     List<Runnable> waiting = surveying.get(blob.name());
     if (waiting != null) {
-      waiting.add(() -> write(blob, bytes, done));
+      waiting.add(() -> write(blob, chunks, done));
       return;
     }
     Incoming copy = copyOf(blob);
@@ -148,7 +172,7 @@ public final class BlobStore implements Blobs {
       return;
     }
     copy.since = now();
-    copy.incoming.accept(bytes, done);
+    copy.incoming.accept(chunks, done);
   }
 
   @Override
@@ -247,9 +271,9 @@ public final class BlobStore implements Blobs {
         && own.preparedJournals.finishWith(changes, done);
   }
 
-  /** Whether {@link #read} would find it. */
-  public boolean serves(Blob blob) {
-    return holds(blob) || lent.containsKey(blob);
+  /** Whether {@link #read} would find the bytes before {@code end}. */
+  public boolean serves(Blob blob, long end) {
+    return holds(blob) || lent.containsKey(blob) || arrivedThrough(blob, end).isPresent();
   }
 
   /** Lets peers read these parts too, which lie in the log. */
@@ -418,6 +442,15 @@ public final class BlobStore implements Blobs {
 
   private Optional<Extent> extentOf(Blob blob) {
     return Optional.ofNullable(find(blob)).map(own -> own.extent);
+  }
+
+  /** The start of a large blob that is arriving, if it is written so far. It has no checksum. */
+  private Optional<Extent> arrivedThrough(Blob blob, long end) {
+    return Optional.ofNullable(arriving.get(blob.name()))
+        .filter(copy -> copy.isOf(blob))
+        .map(copy -> copy.incoming)
+        .filter(incoming -> incoming.isLarge() && end > 0 && end <= incoming.writtenBytes())
+        .map(incoming -> new Extent(incoming.file(), 0, end, 0));
   }
 
   private @Nullable Held find(Blob blob) {

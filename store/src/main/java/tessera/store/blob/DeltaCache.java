@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -46,6 +47,7 @@ public final class DeltaCache {
 
   private final StoreContext context;
   private final Function<Blob, Optional<Extent>> held;
+  private final BiFunction<Blob, Long, Optional<Extent>> arrivedThrough;
   private final Supplier<List<StoredPart>> committed;
   private final Map<Blob, OfBlob> kept = new HashMap<>();
   private Function<Blob, Optional<byte[]>> queued = _ -> Optional.empty();
@@ -54,9 +56,11 @@ public final class DeltaCache {
   DeltaCache(
       StoreContext context,
       Function<Blob, Optional<Extent>> held,
+      BiFunction<Blob, Long, Optional<Extent>> arrivedThrough,
       Supplier<List<StoredPart>> committed) {
     this.context = context;
     this.held = held;
+    this.arrivedThrough = arrivedThrough;
     this.committed = committed;
   }
 
@@ -73,10 +77,10 @@ public final class DeltaCache {
     }
   }
 
-  /** The delta of the chunk at an offset of a blob that is held. */
+  /** The delta of the chunk at an offset of a blob, if that chunk can be read here. */
   public Optional<MergeDelta> find(Blob blob, long offset) {
     OfBlob own = kept.get(blob);
-    if (own == null || held.apply(blob).isEmpty()) {
+    if (own == null || holderOfChunk(blob, offset).isEmpty()) {
       return Optional.empty();
     }
     own.usedAtNanos = context.jobs().nanos();
@@ -86,12 +90,18 @@ public final class DeltaCache {
   /** Reads, off the loop, the literals of a delta that {@link #find} has just given. */
   public void readLiterals(
       Blob blob, long offset, MergeDelta delta, Consumer<Optional<byte[]>> done) {
-    Extent extent = held.apply(blob).orElseThrow();
+    Extent extent = holderOfChunk(blob, offset).orElseThrow();
+    boolean isMappable = held.apply(blob).isPresent();
     int length = Blobs.chunkBytes(blob, offset);
     run(
         blob,
         List.of(extent),
-        () -> DeltaSteps.literalsOf(extent.bytes().asSlice(offset, length), delta),
+        () ->
+            DeltaSteps.literalsOf(
+                isMappable
+                    ? extent.bytes().asSlice(offset, length)
+                    : MemorySegment.ofArray(extent.file().read(offset, length)),
+                delta),
         done);
   }
 
@@ -154,6 +164,11 @@ public final class DeltaCache {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::forget);
+  }
+
+  private Optional<Extent> holderOfChunk(Blob blob, long offset) {
+    return held.apply(blob)
+        .or(() -> arrivedThrough.apply(blob, offset + Blobs.chunkBytes(blob, offset)));
   }
 
   private Map<Blob, Extent> storedSourcesOf(MergeDelta delta) {

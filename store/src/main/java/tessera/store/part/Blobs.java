@@ -1,5 +1,6 @@
 package tessera.store.part;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -7,6 +8,9 @@ import java.util.function.Consumer;
 public interface Blobs {
   /** A blob travels in chunks of this size, each at a multiple of it. */
   int CHUNK_BYTES = 512 << 10;
+
+  /** A blob that is still arriving, of which so many leading bytes can be read already. */
+  record Arrival(Blob blob, long readableBytes) {}
 
   /** The size of the chunk at an offset. */
   static int chunkBytes(Blob blob, long offset) {
@@ -37,6 +41,19 @@ public interface Blobs {
    * blob that no record or image comes to name is deleted in time.
    */
   void write(Blob blob, byte[] bytes, Runnable done);
+
+  /** The same for consecutive chunks. It may accept only the first: {@link #received} tells. */
+  default void write(Blob blob, List<byte[]> chunks, Runnable done) {
+    write(blob, chunks.getFirst(), done);
+  }
+
+  /**
+   * The large blobs that are arriving, and that {@link #read} passes on as they come. Nothing has
+   * verified those bytes yet, so whoever takes them must check the whole file.
+   */
+  default List<Arrival> arrivals() {
+    return List.of();
+  }
 
   /** Stops holding or receiving a blob that was fetched ahead, unless something has named it. */
   default void dropIfSpare(Blob blob) {}

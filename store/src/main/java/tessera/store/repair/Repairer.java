@@ -297,7 +297,7 @@ public final class Repairer implements Blobs {
 
   @Override
   public void read(Blob blob, long offset, int length, Consumer<Optional<byte[]>> done) {
-    if (blobs.serves(blob)) {
+    if (blobs.serves(blob, offset + length)) {
       blobs.read(blob, offset, length, done);
       return;
     }
