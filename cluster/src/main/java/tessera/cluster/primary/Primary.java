@@ -193,7 +193,16 @@ public final class Primary implements RoleState {
         .or(() -> Optional.of("too few standbys answer").filter(_ -> isListed() && lacksStandbys()))
         .map(why -> "cannot commit: " + why)
         .or(() -> Optional.ofNullable(voter).flatMap(RoundVoter::hardship))
+        .or(this::lackOfRoomToCopy)
         .or(builders::hardship);
+  }
+
+  private Optional<String> lackOfRoomToCopy() {
+    return streams().stream()
+        .map(stream -> Math.ceilDiv(stream.lackingRoomBytes(), 1 << 20))
+        .filter(mib -> mib > 0)
+        .findFirst()
+        .map("cannot copy its source: that needs %d MiB more disk beside the old data"::formatted);
   }
 
   @Override

@@ -1,17 +1,22 @@
 package tessera.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.cluster.api.ClusterStatus;
 import tessera.cluster.api.ReadConsistency;
+import tessera.cluster.api.Service;
 import tessera.cluster.env.FileMessage;
 import tessera.cluster.env.FollowMessage;
 import tessera.cluster.env.LogMessage;
@@ -168,6 +173,37 @@ class FollowerLinkTest extends FollowerScenario {
     writeFor(ofSeconds(2));
     assertLevel();
     assertThat(images).isNotEmpty();
+  }
+
+  @Test
+  void anImageThatHasNoRoomIsGivenUpForOneOfASourceThatHasShrunk() {
+    startBoth();
+    var cut = drop(link);
+    saveLongListings(0);
+    writeFor(ofSeconds(12));
+    follower.machines().forEach(node -> node.disk().fill(2 << 20));
+    cut.lift();
+    awaitSent("an image", across(FollowMessage.Copy.class));
+    cluster.runFor(ofSeconds(5));
+    ClusterStatus status = cluster.await(follower.primary().call(Service::cluster));
+
+    deleteLongListings();
+
+    cluster.runFor(ofSeconds(30));
+    assertLevel();
+    assertThat(status.nodes())
+        .map(ClusterStatus.Entry::trouble)
+        .anyMatch(trouble -> trouble != null && trouble.contains("MiB more disk"));
+  }
+
+  private void deleteLongListings() {
+    byte[] body =
+        IntStream.range(0, 500)
+            .mapToObj("{\"delete\":{\"id\":\"long0-%d\"}}"::formatted)
+            .collect(joining("\n"))
+            .getBytes(UTF_8);
+    WriteOutcome outcome = cluster.await(p.call(node -> node.write(body, null)));
+    assertThat(outcome).isInstanceOf(WriteOutcome.Saved.class);
   }
 
   @Test

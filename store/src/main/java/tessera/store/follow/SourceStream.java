@@ -53,6 +53,9 @@ public interface SourceStream {
   /** The source's files that it waits for, in the order in which it needs them. */
   List<Blob> lacking();
 
+  /** By how much its group's images do not fit the disk. Meanwhile it asks for no file of them. */
+  long lackingRoomBytes();
+
   /**
    * Whether the committed log can go no further without this {@link #lacking} file. Until then it
    * may yet bring the inputs from which a merge's output is made.

@@ -18,6 +18,7 @@ public abstract sealed class Copier permits OrderingCopier, PartitionCopier {
   final StoreContext context;
   final LogTail tail;
   final CopyQueues queues;
+  private final ImageRoom room;
   private boolean isDue;
   private boolean closed;
 
@@ -25,7 +26,8 @@ public abstract sealed class Copier permits OrderingCopier, PartitionCopier {
     this.context = context;
     this.tail = tail;
     var share = new SourceShare(group, tail.staged().lineage().sourcePartitions());
-    this.queues = new CopyQueues(tail, blobs, share, this::advanceSoon);
+    this.room = new ImageRoom(context, blobs);
+    this.queues = new CopyQueues(tail, blobs, share, room, this::advanceSoon);
     blobs.deltas().setQueuedParts(queues::inlinePart);
   }
 
@@ -59,6 +61,13 @@ public abstract sealed class Copier permits OrderingCopier, PartitionCopier {
 
   public void tick() {
     queues.tick();
+    List<Blob> files = queues.imageFiles();
+    if (queues.all().stream().noneMatch(queue -> queue.wantsImage() || queue.isBroken())) {
+      room.forget();
+    } else if (!files.isEmpty() && room.hasRunOut(files)) {
+      breakOff();
+      advanceSoon();
+    }
   }
 
   public void close() {

@@ -44,6 +44,7 @@ final class CopyQueue implements SourceStream {
   private final BlobStore blobs;
   private final SourceShare share;
   private final int stream;
+  private final ImageRoom room;
   private final Runnable onNews;
   private final Deque<Copied> records = new ArrayDeque<>();
 
@@ -71,7 +72,14 @@ final class CopyQueue implements SourceStream {
   private @Nullable ImageOf wantedImage;
   private @Nullable Image image;
 
-  CopyQueue(LogTail tail, BlobStore blobs, SourceShare share, int stream, Runnable onNews) {
+  CopyQueue(
+      LogTail tail,
+      BlobStore blobs,
+      SourceShare share,
+      int stream,
+      ImageRoom room,
+      Runnable onNews) {
+    this.room = room;
     this.tail = tail;
     this.blobs = blobs;
     this.share = share;
@@ -191,7 +199,14 @@ final class CopyQueue implements SourceStream {
 
   @Override
   public List<Blob> lacking() {
-    return needed().filter(blob -> !blobs.holds(local(blob))).toList();
+    return image != null && room.lackingBytes() > 0
+        ? List.of()
+        : needed().filter(blob -> !blobs.holds(local(blob))).toList();
+  }
+
+  @Override
+  public long lackingRoomBytes() {
+    return room.lackingBytes();
   }
 
   @Override
@@ -295,6 +310,10 @@ final class CopyQueue implements SourceStream {
         .map(whole -> local(whole.checkpoint()))
         .filter(blobs::holds)
         .map(own -> CheckpointCodec.outlineOf(CheckpointCodec.bodyOf(blobs.locate(own))));
+  }
+
+  Stream<Blob> imageFiles() {
+    return image == null ? Stream.empty() : needed().map(this::local);
   }
 
   boolean isImageReady() {

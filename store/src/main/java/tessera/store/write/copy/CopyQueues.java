@@ -33,13 +33,13 @@ final class CopyQueues {
   private final SourceShare share;
   private final List<CopyQueue> queues;
 
-  CopyQueues(LogTail tail, BlobStore blobs, SourceShare share, Runnable onNews) {
+  CopyQueues(LogTail tail, BlobStore blobs, SourceShare share, ImageRoom room, Runnable onNews) {
     this.tail = tail;
     this.blobs = blobs;
     this.share = share;
     this.queues =
         IntStream.range(0, share.sources().size())
-            .mapToObj(stream -> new CopyQueue(tail, blobs, share, stream, onNews))
+            .mapToObj(stream -> new CopyQueue(tail, blobs, share, stream, room, onNews))
             .toList();
   }
 
@@ -58,6 +58,11 @@ final class CopyQueues {
   /** The bytes of a part that a queued record holds, by this cluster's name for it. */
   Optional<byte[]> inlinePart(Blob own) {
     return queues.stream().flatMap(queue -> queue.inlinePart(own).stream()).findFirst();
+  }
+
+  /** Those of the images that have come, by this cluster's names. */
+  List<Blob> imageFiles() {
+    return queues.stream().flatMap(CopyQueue::imageFiles).toList();
   }
 
   void tick() {
