@@ -288,6 +288,7 @@ public final class Primary implements RoleState {
     writer.noteLeastRoom(context.children().leastRoom().orElse(null));
     backpressure.judge(
         mindsStandbys() ? countedStandbys().toList() : List.of(),
+        neededToFailOver(),
         merges.waitsOvertime() && writer.areMergesBehind());
     logCopiedMerges();
     if (reclaiming.isDue()) {
@@ -499,6 +500,16 @@ public final class Primary implements RoleState {
                     && !child.isLate()
                     && !child.isSlow()
                     && child.keepsUpWithin(StandbyBackpressure.MOST_BEHIND));
+  }
+
+  /** A new primary needs a standby, so two other nodes must serve. */
+  private List<Child> neededToFailOver() {
+    return standbys.listed().size() >= 2 || !mindsStandbys()
+        ? List.of()
+        : context.children().all().stream()
+            .filter(child -> !standbys.mustSync(child.member()))
+            .filter(child -> !self.isFar(child.member()) && !self.isLeaving(child.member()))
+            .toList();
   }
 
   private Stream<Child> countedStandbys() {

@@ -14,6 +14,7 @@ import tessera.store.env.DecayingSum;
  *
  * <p>One that works steadily, at 60% of the other's pace or more, is waited for, but for no more
  * than 40% of the time. One that is paused, stuck or crippled is not, and soon leaves the group.
+ * Writes are shed in the same way for {@link ReturningChildren} that would otherwise never be back.
  */
 final class StandbyBackpressure {
   static final Duration MOST_BEHIND = Duration.ofMillis(500);
@@ -33,12 +34,14 @@ final class StandbyBackpressure {
   private final LocalNode self;
   private final Set<Child> awaited = new HashSet<>();
   private final DecayingSum shedNanos = new DecayingSum(MEMORY);
+  private final ReturningChildren returning;
   private long judgedAt;
   private boolean shedding;
   private boolean patient = true;
 
   StandbyBackpressure(LocalNode self) {
     this.self = self;
+    this.returning = new ReturningChildren(self);
   }
 
   boolean holdUpWrites() {
@@ -53,9 +56,10 @@ final class StandbyBackpressure {
   /**
    * A standby is awaited from when it loses ground until it has caught up or stalled.
    *
+   * @param needed the other children, if the group cannot fail over without one of them
    * @param shedForCopies whether writes are being shed already, because merges wait for a standby
    */
-  void judge(List<Child> standbys, boolean shedForCopies) {
+  void judge(List<Child> standbys, List<Child> needed, boolean shedForCopies) {
     shedNanos.add(shedding || shedForCopies ? self.now() - judgedAt : 0, self.now());
     judgedAt = self.now();
     double shedShare = shedNanos.at(judgedAt) / (double) MEMORY.toNanos();
@@ -71,7 +75,7 @@ final class StandbyBackpressure {
         awaited.add(child);
       }
     }
-    shedding = !awaited.isEmpty() && hasPatience();
+    shedding = (returning.awaitsAny(needed) || !awaited.isEmpty()) && hasPatience();
   }
 
   private static boolean isLosingNarrowly(Child child, Child other) {

@@ -20,6 +20,7 @@ import tessera.sim.cluster.Layout;
 import tessera.sim.cluster.Machine;
 import tessera.sim.world.SimulatedNetwork.Packet;
 import tessera.sim.world.SimulatedNetwork.Rule;
+import tessera.store.config.Limits;
 import tessera.store.config.Tuning;
 import tessera.store.write.WriteOutcome;
 import tessera.store.write.WriteOutcome.Saved;
@@ -92,6 +93,26 @@ class OverloadTest extends Scenario {
 
     assertThat(outcomes).allMatch(Saved.class::isInstance);
     assertThat(cluster.standbys()).contains(s2);
+  }
+
+  @Test
+  void writesSlowDownUntilANodeIsBackThatTheClusterNeedsToFailOver() {
+    start(Layout.of(3).with(Limits.DEFAULT));
+    throttle(logTo(s2), 0.95);
+    s2.pause();
+    flood(ofSeconds(4));
+    assertThat(cluster.standbys()).containsExactly(s1);
+    s2.resume();
+
+    for (int seconds = 0; seconds < 60 && !cluster.standbys().contains(s2); seconds++) {
+      flood(ofSeconds(1));
+    }
+
+    assertThat(cluster.standbys()).as("the standbys").contains(s2);
+    assertThat(outcomes)
+        .filteredOn(each -> !(each instanceof Saved))
+        .hasSizeBetween(1, outcomes.size() / 2)
+        .allMatch(each -> refusalOf(each) == Code.OVERLOADED);
   }
 
   @Test
