@@ -48,7 +48,13 @@ The rate of the last quarter second, by which listed standbys are judged, would 
 
 ## What it gave
 
-RESULTS
+| a standby pauses for 6 s, 14,000 puts a second offered | taken meanwhile | back under 1 s of lag | its cores |
+| --- | --- | --- | --- |
+| Before | 13,600 | Not in 40 s. It stayed 3 to 6 s behind. | 0.9 |
+| After, three runs | 11,400, 8,600 and 11,100 | After 6 to 8 s | 1.3 |
+
+The feed was slower while the node caught up, since they shared the cores, and builds ran beside two of the runs.
+A node of 0.6.0 under a new primary came back too, at 6,000 a second.
 
 ## What remains
 
