@@ -16,7 +16,7 @@ schema: ""
 initOptions: []
 
 nodes:
-  # With several partitions, three more nodes form the primary's group.
+  # With several partitions, three more nodes form the primary's group, or four if this is over four.
   perPartition: 3
   # Further options of `tessera node`, such as --tls-name=search.example.
   options: []

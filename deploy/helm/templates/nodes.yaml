@@ -24,7 +24,7 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 spec:
   serviceName: {{ $name }}
-  replicas: {{ add (mul $partitions .Values.nodes.perPartition) (gt $partitions 1 | ternary 3 0) }}
+  replicas: {{ add (mul $partitions .Values.nodes.perPartition) (gt $partitions 1 | ternary (gt (int .Values.nodes.perPartition) 4 | ternary 4 3) 0) }}
   podManagementPolicy: Parallel
   selector:
     matchLabels: {{- $labels | nindent 6 }}

@@ -33,6 +33,15 @@ def render(partitions: int) -> list[Manifest]:
     return [manifest for manifest in yaml.safe_load_all(manifests) if manifest]
 
 
+def check_a_fifth_row_is_whole() -> None:
+    """Nodes are placed evenly, and the primary's group takes up to four."""
+    values = "--set=partitions=2,nodes.perPartition=5"
+    manifests = yaml.safe_load_all(
+        output("helm", "template", "search", CHART, "--show-only=templates/nodes.yaml", values)
+    )
+    assert [each["spec"]["replicas"] for each in manifests if each["kind"] == "StatefulSet"] == [2 * 5 + 4]
+
+
 def folder(path: Path) -> Path:
     path.mkdir()
     os.chown(path, USER, USER)
@@ -91,6 +100,7 @@ def rehearse(pods: list[Pod], network: Network, secrets: Path, partitions: int) 
 
 
 def main() -> None:
+    check_a_fifth_row_is_whole()
     partitions = int(sys.argv[1])
     directory = Path(tempfile.mkdtemp(prefix="tessera-helm-"))
     secrets = folder(directory / "secret") / "secrets"
