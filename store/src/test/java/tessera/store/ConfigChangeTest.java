@@ -22,6 +22,25 @@ import tessera.store.write.WriteOutcome;
 
 class ConfigChangeTest {
   @Test
+  void noChangeOfTheSchemaBreaksAPresetAndOneThatIsBrokenStopsNone() {
+    var preset = new TreeMap<>(Map.of("presets: box", "{\"in\":[\"title\",\"brand\"]}"));
+    Config config =
+        new ConfigChange.SetRanking(preset, null)
+            .applyTo(new Config(Schema.listings().toJson(), Limits.DEFAULT), 1);
+    String headline = "{\"model\":{\"type\":\"keyword\",\"headline\":true}}";
+
+    assertThatThrownBy(() -> new ConfigChange.AddFields(headline).applyTo(config, 2))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("presets: box");
+
+    Config broken =
+        new Config(Schema.listings().with(headline).toJson(), Limits.DEFAULT)
+            .withRanking(config.storedRanking());
+    var plain = new ConfigChange.AddFields("{\"grams\":{\"type\":\"integer\"}}");
+    assertThat(plain.applyTo(broken, 2).nextSchema()).contains("grams");
+  }
+
+  @Test
   void aFieldIsNotChangedUnderAnalysis1ByTwoRequests() {
     String first = Schema.listings().changedBy("{\"analysis\": 1}").toJson();
     Config config = new Config(first, Limits.DEFAULT);

@@ -43,6 +43,13 @@ public sealed interface ConfigChange {
     return Optional.empty();
   }
 
+  /** Every next schema is set here, so that none breaks a stored preset or rule. */
+  private static Config goingOnTo(Schema next, Config config) {
+    StoredSearches.checkChange(
+        config.storedRanking().entries(), Schema.parse(config.schema()), next);
+    return config.withNextSchema(next.toJson().equals(config.schema()) ? null : next.toJson());
+  }
+
   private static void requireReadable(Schema schema, Formats formats) {
     if (!schema.vectorFields().isEmpty() && !formats.hasLog(Formats.SIXTH_LOG)) {
       throw Formats.needsThisRelease("a vector field");
@@ -69,7 +76,7 @@ public sealed interface ConfigChange {
       String base = Objects.requireNonNullElse(config.nextSchema(), config.schema());
       Schema wider = Schema.parse(base).with(definitions);
       requireReadable(wider, config.formats());
-      return wider.toJson().equals(base) ? config : config.withNextSchema(wider.toJson());
+      return wider.toJson().equals(base) ? config : goingOnTo(wider, config);
     }
   }
 
@@ -89,9 +96,7 @@ public sealed interface ConfigChange {
         throw Formats.needsThisRelease("analysis " + changed.analysis().version());
       }
       requireReadable(changed, config.formats());
-      StoredSearches.check(config.storedRanking().entries(), _ -> true, changed);
-      String next = changed.toJson();
-      return config.withNextSchema(next.equals(config.schema()) ? null : next);
+      return goingOnTo(changed, config);
     }
   }
 
@@ -109,9 +114,8 @@ public sealed interface ConfigChange {
               .filter(each -> each.name().equals(field))
               .findFirst()
               .orElseThrow(() -> INVALID_REQUEST.because(field + " is not a vector field"));
-      String next =
-          base.withCodebook(vectors, Codebook.parse(codebook, vectors.dimensions())).toJson();
-      return config.withNextSchema(next.equals(config.schema()) ? null : next);
+      return goingOnTo(
+          base.withCodebook(vectors, Codebook.parse(codebook, vectors.dimensions())), config);
     }
   }
 

@@ -4,6 +4,7 @@ import static tessera.index.ranking.Ranking.RULES;
 import static tessera.index.search.request.SuggestedQueries.KEY_FIELDS;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import tessera.index.Json;
 import tessera.index.Refusal;
@@ -81,20 +82,42 @@ public final class StoredSearches {
     Ranking ranking = new Ranking(entries);
     entries.forEach(
         (key, json) -> {
-          try {
-            if (isChecked.test(key) && !EntryKind.MODELS.has(key)) {
-              ObjectNode search = Ranking.effectOf(key, json);
-              var _ =
-                  SearchRequest.parse(
-                      EntryKind.PRESETS.has(key) ? asUsed(search, schema) : search,
-                      schema,
-                      ranking,
-                      false);
-            }
-          } catch (Refusal refusal) {
-            throw refusal.at(key);
+          if (isChecked.test(key)) {
+            faultOf(key, json, ranking, schema).ifPresent(StoredSearches::refuse);
           }
         });
+  }
+
+  /** As {@link #check}, of all that are valid before a change of the schema. */
+  public static void checkChange(Map<String, String> entries, Schema before, Schema after) {
+    Ranking ranking = new Ranking(entries);
+    entries.forEach(
+        (key, json) ->
+            faultOf(key, json, ranking, after)
+                .filter(_ -> faultOf(key, json, ranking, before).isEmpty())
+                .ifPresent(StoredSearches::refuse));
+  }
+
+  private static void refuse(Refusal fault) {
+    throw fault;
+  }
+
+  private static Optional<Refusal> faultOf(
+      String key, String json, Ranking ranking, Schema schema) {
+    try {
+      if (!EntryKind.MODELS.has(key)) {
+        ObjectNode search = Ranking.effectOf(key, json);
+        var _ =
+            SearchRequest.parse(
+                EntryKind.PRESETS.has(key) ? asUsed(search, schema) : search,
+                schema,
+                ranking,
+                false);
+      }
+      return Optional.empty();
+    } catch (Refusal refusal) {
+      return Optional.of(refusal.at(key));
+    }
   }
 
   /** A search that names a preset says where its shopper is. One that sets off a rule may not. */
