@@ -25,13 +25,14 @@ def test(c):
     c.kill(names[0], names[1], "n3", *([] if CONTROL else c.zs))
     c.node(stale)
     c.node("n3")
-    until(lambda: c.status(stale) and c.status("n3"), 60, "both to start")
+    c.node("empty")
+    until(lambda: c.status(stale) and c.status("n3") and c.status("empty"), 60, "all to start")
     time.sleep(8)
     take = ["backup", "take", "--to", c.to(stale), "--dir", c.path("shelf"), "--best-effort"]
     status, said = tessera(*take)
     say(said)
     if status != 0 and "--nodes" in said and not CONTROL:
-        must(*take, "--nodes", c.to(stale) + "," + c.to("n3"))
+        must(*take, "--nodes", ",".join(map(c.to, ["empty", stale, "n3"])))
     with open(glob.glob(c.path("shelf") + "/backup-*.json")[0]) as description:
         listings = json.load(description)["listings"]
     return listings != 23, "the backup has %d of the 23 listings that n3 has" % listings

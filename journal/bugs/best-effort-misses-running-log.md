@@ -19,6 +19,8 @@ If any was, `take` refuses and asks for `--nodes`. It then asks each of those, a
 | Compare the images' names in the command | A forced recovery that failed raises a log's epoch and adds nothing. The node already allows for that, so it gives its own verdict. |
 | Each node keeps the list of all nodes on its disk | The newcomer could then find the old one, but it is a third copy of that list. |
 
+**A fault of the fix.** A model that tested it named an empty node too, as the command's advice says, and the command failed there (`best-effort-nodes-fails-on-empty`). It now passes over a node with no state, and says so.
+
 **Test.** `known-issues/run best-effort-misses-running-log`, which fails on 0.6.0, and `LogSurveyTest`.
 
 **Cost.** A best-effort backup is begun twice, and each beginning writes a checkpoint. With the coordinators and a node down it needs one more option.

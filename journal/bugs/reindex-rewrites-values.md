@@ -19,3 +19,11 @@
 **Test.** `VectorColumnTest.aReindexToAVectorCanBeUndone`, which fails without it.
 
 **Cost.** After a change of `dimensions`, misfits that now have the right length must be converted by the operator.
+
+## The fix made a bug of its own
+
+A model that tested it saw `reindex` count no misfits where every value had become one (`reindex-counts-no-misfits`). I had broken a rule that nobody had written down: whether a stored value is a misfit follows from the value and the schema alone.
+The command's count goes by that, and so does an export's marking, so an import would have rounded those values after all.
+
+The rule holds again. A stored vector has been rounded, so a stored value that would still be rounded is a misfit, in a count, in an export and in a put that lists it in `misfits`. Spaces do not count.
+`MisfitReportTest` has the case, and `VectorColumnTest` the way back through a put.

@@ -154,9 +154,16 @@ final class BackupCommand {
       for (Address node :
           Stream.concat(Stream.of(target.address), nodes.stream()).distinct().toList()) {
         target.address = node;
+        if (!nodes.isEmpty() && target.hasNoState()) {
+          spec.commandLine().getOut().printf("note: %s has no state, and is passed over.%n", node);
+          continue;
+        }
         try (NodeClient client = target.connect()) {
           surveys.put(node, LogSurvey.by((path, json) -> post(client, path, json)));
         }
+      }
+      if (surveys.isEmpty()) {
+        throw new CommandFailure("every named node is empty; start one that has data");
       }
       return LogSurvey.bestOf(surveys, /* areAllThatRun= */ !nodes.isEmpty());
     }

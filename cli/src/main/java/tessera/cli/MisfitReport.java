@@ -34,15 +34,18 @@ final class MisfitReport {
   private final Tessera tessera;
   private final Schema schema;
   private final String field;
+  private final boolean isBeingAdded;
 
-  private MisfitReport(Tessera tessera, Schema schema, String field) {
+  private MisfitReport(Tessera tessera, Schema schema, String field, boolean isBeingAdded) {
+    this.isBeingAdded = isBeingAdded;
     this.tessera = tessera;
     this.schema = schema;
     this.field = field;
   }
 
-  static void report(Tessera tessera, Schema schema, String field, PrintWriter out) {
-    Tally tally = new MisfitReport(tessera, schema, field).count(0, 1);
+  static void report(
+      Tessera tessera, Schema schema, String field, boolean isBeingAdded, PrintWriter out) {
+    Tally tally = new MisfitReport(tessera, schema, field, isBeingAdded).count(0, 1);
     out.printf(
         Locale.ROOT,
         "Listings with a value for %s: %,d. Not indexed, since it does not fit the type: %,d.%n",
@@ -77,7 +80,7 @@ final class MisfitReport {
     try (ExportStream listings = tessera.export(slice)) {
       for (Listing listing : listings) {
         values += listing.json().has(field) ? 1 : 0;
-        Optional<String> fault = faultOf(listing.toString(), field, schema);
+        Optional<String> fault = faultOf(listing.toString(), field, schema, isBeingAdded);
         if (fault.isPresent() && ++misfits <= MAX_LISTED) {
           examples.add("  " + Json.excerpt(listing.id()) + ": " + fault.get());
         }
@@ -86,8 +89,10 @@ final class MisfitReport {
     return new Tally(values, misfits, examples);
   }
 
-  static Optional<String> faultOf(String listing, String field, Schema schema) {
-    return Optional.ofNullable(OperationReader.misfitsIn(listing, schema).get(field))
+  static Optional<String> faultOf(
+      String listing, String field, Schema schema, boolean isBeingAdded) {
+    return Optional.ofNullable(
+            OperationReader.misfitsIn(listing, schema, isBeingAdded ? field : null).get(field))
         .map(Refusal::detail);
   }
 }

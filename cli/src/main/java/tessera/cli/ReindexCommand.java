@@ -62,7 +62,12 @@ final class ReindexCommand implements Callable<Integer> {
       Schema after = changed(cluster.schema(), request);
       for (Field field : after.fields()) {
         if (cluster.schema().field(field.name()).filter(field::takesValuesAs).isEmpty()) {
-          MisfitReport.report(cluster.tessera(), after, field.name(), out);
+          MisfitReport.report(
+              cluster.tessera(),
+              after,
+              field.name(),
+              noWait && cluster.schema().field(field.name()).isEmpty(),
+              out);
         }
       }
     }

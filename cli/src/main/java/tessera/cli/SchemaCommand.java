@@ -107,7 +107,8 @@ final class SchemaCommand {
       }
       try (var cluster = ClusterConnection.to(target)) {
         Schema wider = cluster.schema().with(request().path("fields").toString());
-        MisfitReport.report(cluster.tessera(), wider, name, out);
+        MisfitReport.report(
+            cluster.tessera(), wider, name, cluster.schema().field(name).isEmpty(), out);
       }
       return 0;
     }

@@ -53,6 +53,13 @@ final class TargetNode {
     }
   }
 
+  /** Such a node names no cluster, and refuses a client that keeps to one. */
+  boolean hasNoState() throws IOException {
+    try (var client = new NodeClient(address.toString(), login.credentials())) {
+      return require(client, NodeClient::status).json().path("cluster_id").isNull();
+    }
+  }
+
   /** The reply, if the request succeeded. */
   Reply require(NodeClient client, Request request) throws IOException {
     try {

@@ -26,10 +26,23 @@ class MisfitReportTest {
   private final Schema schema = Schema.listings().with("{\"weight\":{\"type\":\"number\"}}");
 
   @Test
+  void aValueThatAVectorWouldRoundIsAMisfitUnlessItsFieldIsStillBeingAdded() {
+    Schema looks = schema.with("{\"look\":{\"type\":\"vector\",\"dimensions\":2}}");
+    String point = "{\"id\":\"a\",\"look\":[48.85, 2.35],\"stock\":1}";
+
+    assertThat(MisfitReport.faultOf(point, "look", looks, false).orElse(""))
+        .contains("would round");
+    assertThat(MisfitReport.faultOf(point, "look", looks, true)).isEmpty();
+    assertThat(MisfitReport.faultOf("{\"look\":[10, -127]}", "look", looks, false)).isEmpty();
+  }
+
+  @Test
   void aValueThatIsIndexedFitsThoughNoWriteCouldGiveIt() {
-    assertThat(MisfitReport.faultOf("{\"id\":\"a\",\"weight\":1e-99999999999}", "weight", schema))
+    assertThat(
+            MisfitReport.faultOf(
+                "{\"id\":\"a\",\"weight\":1e-99999999999}", "weight", schema, false))
         .isEmpty();
-    assertThat(MisfitReport.faultOf("{\"id\":\"a\"}", "weight", schema)).isEmpty();
+    assertThat(MisfitReport.faultOf("{\"id\":\"a\"}", "weight", schema, false)).isEmpty();
   }
 
   @Test
@@ -76,7 +89,7 @@ class MisfitReportTest {
     node.start();
     try (Tessera tessera = Tessera.connect("127.0.0.1:" + node.getAddress().getPort())) {
       var out = new StringWriter();
-      MisfitReport.report(tessera, schema, "weight", new PrintWriter(out));
+      MisfitReport.report(tessera, schema, "weight", false, new PrintWriter(out));
       return out.toString();
     } finally {
       node.stop(0);
@@ -85,9 +98,11 @@ class MisfitReportTest {
 
   @Test
   void anyOtherIsToldWithItsReason() {
-    assertThat(MisfitReport.faultOf("{\"id\":\"a\",\"weight\":1e99999999999}", "weight", schema))
+    assertThat(
+            MisfitReport.faultOf(
+                "{\"id\":\"a\",\"weight\":1e99999999999}", "weight", schema, false))
         .hasValueSatisfying(why -> assertThat(why).contains("weight", "out of range"));
-    assertThat(MisfitReport.faultOf("{\"weight\":\"heavy\",\"id\":\"a\"}", "weight", schema))
+    assertThat(MisfitReport.faultOf("{\"weight\":\"heavy\",\"id\":\"a\"}", "weight", schema, false))
         .hasValueSatisfying(why -> assertThat(why).contains("weight"));
   }
 }

@@ -97,7 +97,13 @@ final class LineReader implements AutoCloseable {
   private static Operation read(int line, BytesRef text, Schema schema, Set<String> misfits) {
     try (LineReader reader = new LineReader(text, schema)) {
       reader.misfits = misfits;
-      return reader.operation(line);
+      Operation operation = reader.operation(line);
+      // A vector's misfit is not refused, but rounded, unless its name is known.
+      Set<String> named =
+          reader.hasMisfits && misfits.isEmpty() && !schema.vectorFields().isEmpty()
+              ? misfitsNamedBy(text, schema)
+              : Set.of();
+      return named.isEmpty() ? operation : read(line, text, schema, named);
     } catch (JacksonException e) {
       throw Json.refusal(e);
     }
@@ -441,7 +447,7 @@ final class LineReader implements AutoCloseable {
         known.isPresent()
             ? new StoredMember(known.get().ordinal(), StoredMember.NONE, value)
             : StoredMember.named(name, value);
-    members.add(mayMisfit ? member.under(schema) : member);
+    members.add(mayMisfit ? member.reindexedFor(schema) : member);
   }
 
   private void readId(Field field) {

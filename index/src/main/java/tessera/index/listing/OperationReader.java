@@ -15,6 +15,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 import tessera.index.ByteSearch;
 import tessera.index.Json;
 import tessera.index.Refusal;
@@ -39,7 +40,13 @@ public final class OperationReader {
 
   /** By field, why each value of an exported listing that does not fit is not indexed. */
   public static Map<String, Refusal> misfitsIn(String listing, Schema schema) {
-    return ValueChecker.misfitsIn(new BytesRef(listing), schema);
+    return misfitsIn(listing, schema, null);
+  }
+
+  /** The same, of a listing from before this field of the schema was added. */
+  public static Map<String, Refusal> misfitsIn(
+      String listing, Schema schema, @Nullable String added) {
+    return ValueChecker.misfitsIn(new BytesRef(listing), schema, added);
   }
 
   /** Returns at least one operation, or throws a {@link Refusal} naming line and field. */

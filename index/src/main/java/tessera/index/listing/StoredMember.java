@@ -66,7 +66,18 @@ record StoredMember(int tag, BytesRef name, BytesRef value) implements Comparabl
       return fitted;
     }
     BytesRef json = unmarked(jsonOf(value));
-    return jsonOf(fitted.value).bytesEquals(json) ? fitted : fitted.with(markedAsMisfit(json));
+    return isExactly(fitted.value, json) ? fitted : fitted.with(markedAsMisfit(json));
+  }
+
+  /** Whether a vector gives this JSON back, but for spaces. */
+  static boolean isExactly(BytesRef vector, BytesRef json) {
+    BytesRefBuilder compact = new BytesRefBuilder();
+    for (int at = json.offset; at < json.offset + json.length; at++) {
+      if (!Character.isWhitespace(json.bytes[at])) {
+        compact.append(json.bytes[at]);
+      }
+    }
+    return jsonOf(vector).bytesEquals(compact.get());
   }
 
   private static BytesRef unmarked(BytesRef text) {

@@ -37,8 +37,13 @@ final class ValueChecker {
     this.parser = json.parser();
   }
 
-  /** For each of a stored listing's values that does not {@linkplain #fits fit} its field, why. */
-  static Map<String, Refusal> misfitsIn(BytesRef listing, Schema schema) {
+  /**
+   * For each of a stored listing's values that does not {@linkplain #fits fit} its field, why. A
+   * stored vector has been rounded, so a value that would still be is none.
+   *
+   * @param added a field that is not yet in force, and whose values will be rounded
+   */
+  static Map<String, Refusal> misfitsIn(BytesRef listing, Schema schema, @Nullable String added) {
     Map<String, Refusal> misfits = new LinkedHashMap<>();
     try (JsonText json = new JsonText(listing)) {
       JsonParser parser = json.parser();
@@ -47,7 +52,10 @@ final class ValueChecker {
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         Optional<Field> field = schema.field(name).filter(own -> own.type() != FieldType.ID);
         try {
-          if (parser.nextToken() != JsonToken.VALUE_NULL && field.isPresent()) {
+          boolean isChecked = parser.nextToken() != JsonToken.VALUE_NULL && field.isPresent();
+          if (isChecked && field.get().type() == FieldType.VECTOR && !name.equals(added)) {
+            values.checkRounded(field.get(), listing);
+          } else if (isChecked) {
             values.check(field.get());
           }
         } catch (Refusal misfit) {
@@ -110,6 +118,17 @@ final class ValueChecker {
       return StoredVector.of(Vectors.read(parser, field.dimensions())).value();
     } catch (Refusal refusal) {
       throw refusal.at(field(field.name()));
+    }
+  }
+
+  private void checkRounded(Field field, BytesRef text) {
+    int start = json.tokenStart();
+    BytesRef vector = vector(field);
+    BytesRef given = new BytesRef(text.bytes, text.offset + start, json.valueEnd() - start);
+    if (!StoredMember.isExactly(vector, given)) {
+      throw Refusal.Code.INVALID_REQUEST
+          .because("is kept as it was written, since a vector would round it")
+          .at(field(field.name()));
     }
   }
 

@@ -153,6 +153,8 @@ class VectorColumnTest {
 
     assertThat(before.under(wrong)).hasToString(before.toString());
     assertThat(before.under(wrong).under(right)).isEqualTo(before);
+    String exported = "{\"put\":" + before + ",\"misfits\":[\"own\"]}";
+    assertThat(((Operation.Put) parse(exported, wrong)).listing()).isEqualTo(before.under(wrong));
   }
 
   @Test
