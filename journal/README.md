@@ -34,6 +34,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Mending damage in place](mending-damage.md)
 - [Sectors that cannot be read](unreadable-sectors.md)
 - [One large store, with no standby](one-large-store.md)
+- [Old snapshots' deletes and patches wait on the disk](journals-on-the-disk.md)
+- [What a merge keeps, spills and waits for](merge-scratch.md)
 
 ## What writes mean
 
@@ -47,6 +49,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Writes by filter, sums and preconditions](writes-by-filter.md)
 - [`at_most` and dry runs](guarded-writes.md)
 - [Skipping invalid lines, and backfills](skipping-invalid-lines.md)
+- [A write selects only the words as they were typed](typed-words.md)
+- [One definition of versions, and the test of all orders](order-of-versions.md)
 
 ## The speed of writes
 
@@ -110,6 +114,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [A change of layout: the feed, relayed reads and one crossing](after-a-change-of-layout.md)
 - [An independent check of follower clusters](checking-the-followers.md)
 - [Listings that 0.4.0 put in the wrong partition are reported, and not moved](misplaced-listings.md)
+- [Who may write is kept in each node's identity](who-may-write.md)
 
 ## Text, matching and ranking
 
@@ -141,6 +146,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [An exact count of a range](counting-a-range.md)
 - [Counting facets by ids, rows and kept counts](facet-ids.md)
 - [Facets that choose their ranges, and count products](sidebar-facets.md)
+- [Reading on past one product or seller](reading-on.md)
 
 ## The speed of searches
 
@@ -199,6 +205,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Ordering a key's records across Kafka partitions](kafka-moved-keys.md)
 - [The index orders the Kafka sink's records](kafka-origins.md)
 - [The Kafka sink's checkpoints and clock](kafka-checkpoints.md)
+- [One suite of faults for three clients](one-suite-for-clients.md)
 
 ## Operation
 
@@ -219,6 +226,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Names in an object store are not used again](backup-names-in-object-stores.md)
 - [Raising the formats once, before any fix](formats-of-0.5.0.md)
 - [The Helm chart](kubernetes.md)
+- [Opening the formats of 0.7.0](formats-of-0.7.0.md)
 
 ## Testing, measuring and the code
 
@@ -269,6 +277,11 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Trying to break guarded writes, own ranking, the new words and the clients](testing-the-shop-features.md)
 - [Trying to make the executor answer wrongly](testing-the-executor.md)
 - [Trying to break the last fixes of 0.6.0](testing-the-last-fixes-of-0.6.0.md)
+- [Recorded runs of the core of 0.6.0](testing-the-core-of-0.6.0.md)
+- [The sink, the feed and files in 0.6.0](testing-the-connectors-of-0.6.0.md)
+- [The operator's tools in 0.6.0](testing-the-tools-of-0.6.0.md)
+- [Trying to break the fixes of words and pages](testing-the-fixes-of-words-and-pages.md)
+- [Trying to break the fixes of histories](testing-the-fixes-of-histories.md)
 
 ## Reports of runs
 
