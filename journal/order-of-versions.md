@@ -36,9 +36,17 @@ and so had to guess what the filter would have met. Enumerating the orders on pa
 `OrderOfVersionsTest` takes every set of up to 4 messages from 8 kinds and `forget`, and every order of each. Its oracle is a `switch` of nine lines over the sorted messages.
 An order that ends otherwise must have the shape of an exception, judged only by what a client saw.
 
-| outcome | up to 4 messages | up to 5 |
-| --- | --- | --- |
-@TABLE@
+| outcome | up to 4 messages, in 0.6.0 | up to 4, now | up to 5, now |
+| --- | --- | --- | --- |
+| As in the order of versions | 102,759 | 103,157 | 4,112,982 |
+| Found | 202 | 202 | 11,409 |
+| Overwritten | 413 | 402 | 25,886 |
+| Too early | 1,582 | 1,571 | 69,277 |
+| Forgotten | 335 | 329 | 21,667 |
+| **Wrong, with no excuse** | **370** | **0** | **0** |
+| All orders | 105,661 | 105,661 | 4,241,221 |
+
+The suite runs those of up to 4, in 4 s. Those of 5 took 83 s.
 
 It drives `Versioning` with a variable in place of the index. `LatePatchesTest` puts random orders to a real store, and now demands the order of versions both ways. The differential tests' oracle restates the bounds, and so is no independent check of them.
 
@@ -57,4 +65,14 @@ Filters that 0.6.0 remembered are not in the root's list of fields, so until one
 
 ## What it costs
 
-@COST@
+Milliseconds for a batch, with 100,000 listings and a filter of `product` that is newer than every line, as with a counter for each product. Three alternating runs on four cores of a busy machine.
+
+| batch | 0.6.0 | now |
+| --- | --- | --- |
+| 5,000 puts | 149, 156, 157 | 212, 145, 140 |
+| 5,000 patches of the stock | 76, 83, 83 | 81, 71, 77 |
+| The same, each repeating its product | 99, 101, 92 | 172, 135, 131 |
+| A late `patch_where` of a product, beside 1,000,000 tombstones | 16, 16, 14 | 241, 248, 234 |
+
+The third row first took 345 ms in a single run, since each such patch was put to the filters. One that leaves the field as it is now skips that.
+The scan costs about 0.23 µs a tombstone. An index of held puts would end it, but needs a second kind of row in every partition's writes, exports and salvage.

@@ -25,6 +25,18 @@ stems in six languages, `100-2000` for "1,002,000", `A` for "grade A-". Every im
 
 The property test found one mistake in the first version: a point before a letter counted as punctuation, so `.A2` selected "A2", and `.net` would have taken fishing nets.
 
+## What a tester then found
+
+A model that had written none of it tried about 170 chosen pairs and 1,280 random ones on the real programs. All its finds were on the side of the *typed* text, which we had treated like a listing's.
+
+| find | cause | fix |
+| --- | --- | --- |
+| The words `20 €` deleted "50 €, 20 Stück". **0.6.0 had spared it.** | A lone sign was a word that could stand anywhere. | It stays between its neighbours. |
+| `500 W` deleted "1 500 W" with a figure space. **0.6.0 had spared it too.** | A list of three spaces. | Any space but the plain one. |
+| `Shirt <XL> Tom &amp; Jerry` deleted every size. | Dropping a doubtful tag narrows a listing, but widens a condition. | The typed text keeps it. |
+| `KT-100-BLK` deleted "KT-100-BLKS". | The last letters of a code took a plural. The tests' own rule had the same mistake. | Only a word of letters with a vowel does, so `t-shirt` now spares "T-shirts". |
+| `iPhone 15` spared those words in quotes. | The closing mark passed for inches. | A quotation is recognised first. |
+
 ## Saying what was spared
 
 `spared` counts the listings that a search with the filter finds and the line does not select. We chose that over the widest reading, which `$not` uses, because a user can list exactly those.
@@ -40,4 +52,6 @@ A write by words waits for log format 7, as it waited for 6. Otherwise a builder
 
 ## What it costs
 
-Of `GuessesTest`'s rows, 66 that a write used to select are now spared and counted, such as "Wi-Fi" for `wifi` and "5mm" for `5 mm`. Searches are unchanged.
+Of `GuessesTest`'s rows, 65 that a write used to select are now spared and counted, such as "Wi-Fi" for `wifi` and "5mm" for `5 mm`. Searches are unchanged.
+
+A dry run that selects about 40,000 of 100,000 listings by a word took 459 to 657 ms, against 259 to 334 in 0.6.0, in three alternating runs on four cores of a busy machine. It has a second filter to run. One that selects a few took 15 ms in both.

@@ -6,6 +6,6 @@
 
 **Cause.** A write took whatever the analysis finds, less a list of known guesses.
 
-**Fix.** It takes only the words as they were typed, and counts what it spares. [typed-words.md](../typed-words.md) has the design and the cost.
+**Fix.** It takes only the words as they were typed, and counts what it spares. [typed-words.md](../typed-words.md) has the design, the cost, and what a tester found in the first fix.
 
 **Tests.** `TypedWordsTest`: a seeded property over every language and over codes, against `NaiveTypedWords`, and the testers' pairs. `MixedReleasesTest` for the wait in an upgrade, and for a repeat's count.

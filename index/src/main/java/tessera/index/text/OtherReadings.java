@@ -31,12 +31,22 @@ final class OtherReadings {
   /** A text with the &lt;XL&gt; that a browser hides as a word, and with 02.50 as 2.50. */
   static String plain(String text) {
     String html = EscapedHtml.read(Analysis.wellFormed(text));
-    String kept =
-        Html.isIn(html)
-            ? OPENING.matcher(html).replaceAll(tag -> isOfHtml(tag) ? "$0" : "&lt;$1")
-            : html;
+    String kept = escapeUnknownTags(html);
     String plain = kept.indexOf('0') < 0 ? kept : PADDING.matcher(kept).replaceAll("");
     return plain.equals(html) ? text : plain;
+  }
+
+  /** A text in which a browser would show the &lt;XL&gt;. */
+  static String withUnknownTagsAsText(String text) {
+    String html = EscapedHtml.read(Analysis.wellFormed(text));
+    String kept = escapeUnknownTags(html);
+    return kept.equals(html) ? text : kept;
+  }
+
+  private static String escapeUnknownTags(String html) {
+    return Html.isIn(html)
+        ? OPENING.matcher(html).replaceAll(tag -> isOfHtml(tag) ? "$0" : "&lt;$1")
+        : html;
   }
 
   /** One capital is more likely a size. */

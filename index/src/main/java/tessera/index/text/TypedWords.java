@@ -6,6 +6,7 @@ import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.text.UnicodeSet.SpanCondition;
 import com.ibm.icu.util.ULocale;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -39,6 +40,8 @@ public final class TypedWords {
 
   private static final UnicodeSet LETTERS_AND_DIGITS = set("[[:L:][:Nd:]]");
 
+  private static final UnicodeSet OF_WORDS = set("[[[:L:][:N:][:Emoji_Presentation:]]-[➕➖➗]]");
+
   /** Korean has spaces. */
   private static final UnicodeSet UNSPACED =
       set("[[[:scx=Han:][:scx=Hiragana:][:scx=Katakana:][:lb=SA:]]&[[:L:][:M:]]]");
@@ -52,15 +55,19 @@ public final class TypedWords {
   private static final char SPACE_IN_NUMBER = '\u00A0';
   private static final Pattern ANY_SPACE = Pattern.compile("[ " + SPACE_IN_NUMBER + "]");
   private static final Pattern SPACES =
-      Pattern.compile("(?U)(?=\\s)(?:(?<=\\d)([\\u00A0\\u2009\\u202F])(?=\\d)|\\s{2,}|[^ ])");
+      Pattern.compile("(?U)(?=\\s)(?:(?<=\\d)([\\p{Zs}&&[^ ]])(?=\\d)|\\s{2,}|[^ ])");
 
   /** What goes on with a number after a space is no number of its own: 1 1/2, 10 ½, 2 000. */
   private static final Pattern BEFORE_REST_OF_NUMBER =
       Pattern.compile(" (?<=\\d )(?:[-&] )?(?=\\d++[/⁄]\\d|[¼-¾⅐-⅞]|0\\d\\d(?!\\d))");
 
-  /** A word of letters, or the last of some that are hyphenated. */
+  /** Its closing mark would pass for inches or feet. */
+  private static final Pattern QUOTATION =
+      Pattern.compile("(?<![^ (])([\"'])(\\p{L}[^\"']{0,200}\\d)\\1(?![^ ,.;:!?)])");
+
+  /** A word of letters alone. With a hyphen or a digit, or with no vowel, it may be a code. */
   private static final Pattern NOUN =
-      Pattern.compile("(?<![\\p{L}\\p{M}\\p{N}])[a-z]{3,}+(?=[,.;:!?)]*+(?: |$))");
+      Pattern.compile("(?<![^ (\"])(?=[a-z]*[aeiouy])[a-z]{3,}+(?=[,.;:!?)\"]*+(?: |$))");
 
   private final @Nullable Language language;
 
@@ -74,9 +81,10 @@ public final class TypedWords {
    */
   public TypedWords(String text, boolean isPhrase, @Nullable Language language) {
     this.language = language;
-    String plain = plain(text);
+    // What a listing's doubtful tag hides selects nothing. Here it would be a condition less.
+    String plain = plain(shown(OtherReadings.withUnknownTagsAsText(text))).strip();
     wanted =
-        (isPhrase ? Stream.of(plain.strip()) : Stream.of(plain.split(" ", -1)))
+        (isPhrase ? Stream.of(plain) : wordsOf(plain).stream())
             .map(TypedWords::withoutPunctuation)
             .filter(words -> !words.isBlank())
             .distinct()
@@ -84,23 +92,38 @@ public final class TypedWords {
             .toList();
   }
 
+  /** A sign that stands alone stays between its neighbours, or it might be another number's. */
+  private static List<String> wordsOf(String plain) {
+    List<String> words = new ArrayList<>();
+    boolean followsSign = false;
+    for (String piece : plain.split(" ", -1)) {
+      boolean isSign = OF_WORDS.containsNone(piece);
+      words.add(
+          !words.isEmpty() && (isSign || followsSign) ? words.removeLast() + " " + piece : piece);
+      followsSign = isSign;
+    }
+    return words;
+  }
+
   private static UnicodeSet set(String pattern) {
     return new UnicodeSet(pattern).freeze();
   }
 
   public boolean areIn(List<String> texts) {
-    List<String> own = texts.stream().map(this::plain).toList();
+    List<String> own =
+        texts.stream().map(text -> plain(OtherReadings.withoutTags(shown(text)))).toList();
     return !wanted.isEmpty()
         && wanted.stream().allMatch(words -> own.stream().anyMatch(text -> isIn(words, text)));
   }
 
-  /** What is shown of a text, without the differences that never count. */
-  private String plain(String text) {
-    String shown = text;
-    if (text.indexOf('<') >= 0 || text.indexOf('&') >= 0) {
-      BytesRef html = new BytesRef(Analysis.wellFormed(text));
-      shown = OtherReadings.withoutTags(OF_HTML.shown(html).utf8ToString());
-    }
+  private static String shown(String text) {
+    return text.indexOf('<') < 0 && text.indexOf('&') < 0
+        ? text
+        : OF_HTML.shown(new BytesRef(Analysis.wellFormed(text))).utf8ToString();
+  }
+
+  /** Without the differences that never count. */
+  private String plain(String shown) {
     String folded =
         Folding.isAscii(shown) && language != Language.TURKISH
             ? shown.toLowerCase(Locale.ROOT)
@@ -112,8 +135,9 @@ public final class TypedWords {
                 .matcher(folded)
                 .replaceAll(
                     space -> space.group(1) == null ? " " : String.valueOf(SPACE_IN_NUMBER));
+    boolean hasQuotes = spaced.indexOf('"') >= 0 || spaced.indexOf('\'') >= 0;
     return BEFORE_REST_OF_NUMBER
-        .matcher(spaced)
+        .matcher(hasQuotes ? QUOTATION.matcher(spaced).replaceAll("$2") : spaced)
         .replaceAll(gap -> gap.group().replace(' ', SPACE_IN_NUMBER));
   }
 
@@ -155,7 +179,7 @@ public final class TypedWords {
     while (to < words.length() && isUnitMark(words, to)) {
       to++;
     }
-    return words.substring(from, to);
+    return words.substring(from, to).strip();
   }
 
   /** As in .NET, .5 and ,5. */
@@ -164,12 +188,14 @@ public final class TypedWords {
         || (text.charAt(at) == ',' && UCharacter.isDigit(text.codePointAt(at + 1)));
   }
 
-  /** As in 6", 6'' and ½". */
+  /** As in 6", 6'', 6 " and ½". */
   private static boolean isUnitMark(String text, int at) {
     int before = text.codePointBefore(at);
     return "\"'".indexOf(text.charAt(at)) >= 0
         && (isNumeral(before)
-            || (before == '\'' && at > 1 && isNumeral(text.codePointBefore(at - 1))));
+            || ((before == '\'' || before == ' ')
+                && at > 1
+                && isNumeral(text.codePointBefore(at - 1))));
   }
 
   private static boolean isNumeral(int c) {

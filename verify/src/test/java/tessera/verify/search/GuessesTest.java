@@ -96,7 +96,7 @@ class GuessesTest extends ShopFixture {
           title | 6' cable      | 6" cable                   | NO
           title | 6" cable      | 6” cable                   | YES
           title | 27 monitor    | 27" monitor                | RESPELT
-          title | "Apollo 13"   | Apollo 13 poster           | RESPELT
+          title | "Apollo 13"   | Apollo 13 poster           | YES
           title | ソニー           | ソニーWH-1000XM5              | YES
           title | iPhone 15     | 手帳型カバーiPhone 15用           | YES
           title | ข้าว           | เสื้อสีขาว กระเป๋าด้านข้าง         | NO

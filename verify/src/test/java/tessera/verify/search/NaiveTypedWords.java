@@ -29,7 +29,7 @@ final class NaiveTypedWords {
 
   private static boolean differInNumber(String one, String other) {
     List<String> both = one.length() < other.length() ? List.of(one, other) : List.of(other, one);
-    return both.getFirst().matches("(.*[^\\p{L}\\d])?[a-z]{3,}")
+    return both.getFirst().matches("(?=.*[aeiouy])[a-z]{3,}")
         && both.getLast().matches("\\Q" + both.getFirst() + "\\Ee?s");
   }
 

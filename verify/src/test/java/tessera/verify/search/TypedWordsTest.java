@@ -129,7 +129,22 @@ class TypedWordsTest extends ShopFixture {
           en | battery    | AA BATTERIES             | true
           en | knives     | Chef’s knife             | true
           en | chef's     | Chef’s knife             | true
-          en | t-shirts   | T-shirt                  | true
+          en | KT-100-BLK | Shirt KT-100-BLKS        | false
+          en | TS-RED     | Shirt TS-REDS            | false
+          en | XXXS       | Shirt XXX                | false
+          en | 500 W      | 1\u2007500 W             | false
+          en | iPhone 15  | Case for “iPhone 15”     | true
+          en | tv 55      | The "best" TV 55"        | false
+          en | 27 "       | Monitor 27 cm            | false
+          de | 20 €       | Gutschein 50 €, 20 Stück | false
+          de | 20 €       | Gutschein 20 €, 5 Stück  | true
+          fr | 70 %       | Chocolat 85 %, 70 g      | false
+          fr | promo !    | Promo du jour            | true
+          en | SPH - 2.50 | SPH + 2.50 CYL - 1.00    | false
+          en | < 5 kg     | Dogs > 5 kg, neck < 40   | false
+          en | Shirt <XL> A &amp; B | Shirt <M> A &amp; B | false
+          en | <p>Shirt <XL></p>    | Shirt <M>           | false
+          en | Shirt <table>        | Shirt               | false
           en | new        | Daily news               | false
           en | pc         | 10 pcs                   | false
           en | carry      | Carrie DVD               | false

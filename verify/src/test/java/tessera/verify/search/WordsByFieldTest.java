@@ -150,7 +150,7 @@ class WordsByFieldTest extends ShopFixture {
             json("'delete_where':{'title':{'phrase':'table lamp'}}")));
     assertThat(ids("")).containsExactly("a", "b", "c");
 
-    catalogue.apply(Stream.of(json("'delete_where':{'title':{'phrase':'table-lamp'}}")));
+    catalogue.apply(Stream.of(json("'delete_where':{'title':{'phrase':'table-lamps'}}")));
     assertThat(ids("")).containsExactly("b", "c");
   }
 
