@@ -52,4 +52,7 @@ The script's case is 400,000 listings, 100,000 patches of four numbers a second,
 
 That is the standby. So the disk that a pin holds more than doubles there, by about 200 bytes a patch. `--max-pinned-bytes auto` follows the free space, and so allows for it.
 
+The finished version was run for 175 s of the script's 280, for lack of disk. After 17M patches the nodes had taken 2,214 and 2,257 MiB at most, where 0.6.0 took over 3,700 after 10M.
+The guard's cost to a search was not timed.
+
 Compression was tried on 300 MB of such a file, in blocks of 16 KiB. LZ4 left 63% at 250 MB/s, and deflate 48% at 78 MB/s. That is 8% or 25% of a core on a node that is already short of something, so neither is used.

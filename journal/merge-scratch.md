@@ -18,6 +18,18 @@ A merge took everything from one arena, which lasted until the merge was logged.
 `MergeMemory` reckons 64 bytes a listing and 6 a term. The policy chooses no inputs that need over an eighth of the budget, or 384 MiB. Large merges wait while together they would need half as much again.
 A single segment must be rewritten whatever it needs, and then loaded segments give way.
 
+## What it costs
+
+`SegmentTiming` gave these CPU times, in µs a listing, in two runs of each on a busy machine. Nothing spilled in them.
+
+| | before | after |
+| --- | --- | --- |
+| A flush of 1,000 | 6.8 and 8.1 | 6.3 and 7.3 |
+| A merge of 1,000 | 5.0 and 6.9 | 4.8 and 5.2 |
+| A merge of 200,000 | 3.4 and 3.4 | 3.7 and 3.6 |
+
+The small sizes show only noise. The large merge may be 7% dearer, though its time now includes freeing its scratch space, which it did not before.
+
 ## Not chosen
 
 - **Mapping the scratch space from a file** would have covered every part at once. A page that came back changed would go into a segment under a sound checksum, and from there to every node.
