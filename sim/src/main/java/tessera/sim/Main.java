@@ -21,7 +21,9 @@ import tessera.sim.Simulation.Outcome;
 public final class Main implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Parameters(paramLabel = "cluster|partitions|followers|store", description = "What to simulate.")
+  @Parameters(
+      paramLabel = "cluster|partitions|followers|chains|store",
+      description = "What to simulate.")
   private Simulation simulation;
 
   @Option(

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.sim.chaos.ChainSimulation;
 import tessera.sim.chaos.ClusterSimulation;
 import tessera.sim.chaos.FollowerSimulation;
 import tessera.sim.chaos.PartitionedSimulation;
@@ -16,6 +17,7 @@ public enum Simulation {
   CLUSTER,
   PARTITIONS,
   FOLLOWERS,
+  CHAINS,
   STORE;
 
   /** How one seed went. Equal seeds give equal fingerprints. */
@@ -47,6 +49,7 @@ public enum Simulation {
       case CLUSTER -> ClusterSimulation.REQUIRED_COVERAGE;
       case PARTITIONS -> PartitionedSimulation.REQUIRED_COVERAGE;
       case FOLLOWERS -> FollowerSimulation.REQUIRED_COVERAGE;
+      case CHAINS -> ChainSimulation.REQUIRED_COVERAGE;
       case STORE -> StoreSimulation.REQUIRED_COVERAGE;
     };
   }
@@ -56,6 +59,7 @@ public enum Simulation {
       case CLUSTER -> ClusterSimulation.run(world);
       case PARTITIONS -> PartitionedSimulation.run(world);
       case FOLLOWERS -> FollowerSimulation.run(world);
+      case CHAINS -> ChainSimulation.run(world);
       case STORE -> new StoreSimulation(world).run();
     }
   }

@@ -36,8 +36,16 @@ class SimulationTest {
     assertPassed(campaign);
   }
 
+  /** A seed has three to a dozen clusters. */
+  @Test
+  void everyChainOfClustersPasses() {
+    assertPassed(Campaign.run(Simulation.CHAINS, 0, CORES, Campaign.usualThreads(), _ -> {}));
+  }
+
   @ParameterizedTest
-  @EnumSource(names = "FOLLOWERS", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(
+      names = {"FOLLOWERS", "CHAINS"},
+      mode = EnumSource.Mode.EXCLUDE)
   void oneSeedRepeatsOneRunWithOrWithoutItsTrace(Simulation simulation) {
     List<Long> plain = fingerprints(simulation, false);
     assertThat(plain).doesNotHaveDuplicates().isEqualTo(fingerprints(simulation, true));

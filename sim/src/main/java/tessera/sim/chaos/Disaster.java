@@ -33,7 +33,7 @@ final class Disaster {
     this.world = source.world();
     this.dice = dice;
     this.link = link;
-    this.ledger = new Ledger(source);
+    this.ledger = new Ledger(world, source::withPartner);
     source.expectForcedPromotion();
     if (dice.chance(0.3)) {
       // A planned promotion then leaves no owner, and both sides can be forced.

@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +27,8 @@ import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
 
 /**
- * Clients of two clusters whose histories may part, which the checker cannot follow. Each batch has
- * new listings, and is tried once, so the end shows what has become of it.
+ * Clients of clusters whose histories may part, which the checker cannot follow. Each batch has new
+ * listings, and is tried once, so the end shows what has become of it.
  */
 public final class Ledger {
   private static final int LINES = 6;
@@ -47,16 +51,17 @@ public final class Ledger {
     }
   }
 
-  private final Cluster cluster;
+  private final Supplier<List<Cluster>> sides;
   private final World world;
   private final Dice dice;
   private final List<Entry> entries = new ArrayList<>();
+  private final Set<Long> outranked = new HashSet<>();
   private boolean open = true;
 
-  /** They start at once. */
-  public Ledger(Cluster cluster) {
-    this.cluster = cluster;
-    this.world = cluster.world();
+  /** They start at once, and use whichever clusters {@code sides} gives at the time. */
+  public Ledger(World world, Supplier<List<Cluster>> sides) {
+    this.sides = sides;
+    this.world = world;
     this.dice = world.dice().fork();
     writeSoon();
   }
@@ -70,10 +75,14 @@ public final class Ledger {
         dice.millis(20, 400),
         () -> {
           if (open) {
-            anyMachineOf(dice.pick(cluster.withPartner())).ifPresent(this::write);
+            anyMachine().ifPresent(this::write);
             writeSoon();
           }
         });
+  }
+
+  private Optional<Machine> anyMachine() {
+    return sides.get().isEmpty() ? Optional.empty() : anyMachineOf(dice.pick(sides.get()));
   }
 
   private Optional<Machine> anyMachineOf(Cluster side) {
@@ -100,20 +109,19 @@ public final class Ledger {
             },
             _ -> {});
     if (dice.chance(0.4)) {
-      world.after(
-          dice.millis(100, 12_000),
-          () -> anyMachineOf(dice.pick(cluster.withPartner())).ifPresent(it -> settle(entry, it)));
+      world.after(dice.millis(100, 12_000), () -> anyMachine().ifPresent(it -> settle(entry, it)));
     }
   }
 
   /** A node that is behind the one which answered must not call the write lost. */
   private void readBack(Token token, Machine answered) {
     Cluster side =
-        cluster.withPartner().stream()
+        sides.get().stream()
             .filter(each -> each.machines().contains(answered))
             .findAny()
-            .orElseThrow();
-    if (!answered.store().lineage().takesWrites()
+            .orElse(null);
+    if (side == null
+        || !answered.store().lineage().takesWrites()
         || answered.store().historyId() != token.clusterId()) {
       return;
     }
@@ -155,9 +163,13 @@ public final class Ledger {
 
   /** Once all is calm, and {@code owner} is healthy. */
   public void check(Cluster owner) {
-    Machine primary = owner.primary();
-    long history = primary.store().historyId();
-    Succession last = primary.store().lineage().succession();
+    Succession last = owner.primary().store().lineage().succession();
+    check(owner, Map.of(last.parentId(), last.sharedSeq()));
+  }
+
+  /** The same, given the last seq that the owner has of each history that led to its own. */
+  public void check(Cluster owner, Map<Long, Long> inherited) {
+    long history = owner.primary().store().historyId();
     for (Entry entry : entries) {
       boolean isKept = holds(owner, entry);
       Token token = entry.token;
@@ -169,10 +181,10 @@ public final class Ledger {
       }
       boolean isDue =
           token.clusterId() == history
-              || (token.clusterId() == last.parentId() && token.seq() <= last.sharedSeq());
+              || token.seq() <= inherited.getOrDefault(token.clusterId(), -1L);
       if (isKept != isDue || isKept != honours(owner, token)) {
         throw new Violation(
-            "%s has %s, and is %s after %s", entry.key, token, isKept ? "kept" : "lost", last);
+            "%s has %s, and is %s after %s", entry.key, token, isKept ? "kept" : "lost", inherited);
       }
       world.coverage().add("writes lost in a disaster", isKept ? 0 : 1);
     }
@@ -191,11 +203,16 @@ public final class Ledger {
     }
   }
 
+  /** Says that a follower was forced into this history beside another, and lost to that. */
+  public void expectForeignTokensOf(long historyId) {
+    outranked.add(historyId);
+  }
+
   private boolean honours(Cluster owner, Token token) {
     try {
       return owner.primary().store().snapshots().reached(token);
     } catch (Refusal refusal) {
-      if (refusal.code() != Refusal.Code.WRITE_LOST) {
+      if (refusal.code() != Refusal.Code.WRITE_LOST && !outranked.contains(token.clusterId())) {
         throw new Violation("a lost write's token gets %s", refusal);
       }
       return false;

@@ -82,7 +82,7 @@ public final class Cluster {
   private long clusterId;
   private final String namePrefix;
   private @Nullable Cluster partner;
-  private final OneOwner owner = new OneOwner(this);
+  private final OneOwner owner;
   private final SeqJumpsOnlyInDoubt doubts = new SeqJumpsOnlyInDoubt(this);
 
   private final OneSchema schemas;
@@ -109,7 +109,8 @@ public final class Cluster {
     this.layout = layout;
     partner = source;
     clusterId = CLUSTER_ID + number;
-    namePrefix = List.of("n", "f", "g").get(number);
+    namePrefix = number == 0 ? "n" : Character.toString('e' + number).replace("n", "z");
+    owner = source == null ? new OneOwner(this) : source.owner;
     schemas = source == null ? new OneSchema(this) : source.schemas;
     synonyms = source == null ? new OneThesaurus(this) : source.synonyms;
     floors = source == null ? new OneFloor(this) : source.floors;
@@ -182,6 +183,24 @@ public final class Cluster {
     owner.expectAThirdCluster();
     follower.invariants.add(owner);
     return follower;
+  }
+
+  /** One of many followers in a chain, each with a number of its own from 1 to 20. */
+  public Cluster newLink(Layout own, int number) {
+    var follower = new Cluster(world, own, this, number);
+    owner.expectAnyNumberOfClusters();
+    follower.expectForcedPromotion();
+    follower.invariants.add(owner);
+    if (number == 1) {
+      invariants.add(owner);
+    }
+    return follower;
+  }
+
+  /** The same as {@link #leaveFaultModel}, but a timeline must still have one owner. */
+  public void checkOnlyOwners() {
+    leaveFaultModel();
+    invariants.add(owner);
   }
 
   /** Stops checking what holds only while it and its partner have one history. */

@@ -27,6 +27,10 @@ final class OneOwner implements Invariant {
     clusters = 3;
   }
 
+  void expectAnyNumberOfClusters() {
+    clusters = Integer.MAX_VALUE;
+  }
+
   @Override
   public void afterTask(Machine machine) {
     Store store = machine.store();
