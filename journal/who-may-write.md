@@ -29,6 +29,8 @@ No format changed. 0.6.0 ignores the stamp and the end of the file of followers.
 
 **A wrong first version** held writes for up to a second when a follower appeared within 3 s of its source's start. `FollowerLinkTest` saw the bounces. The wait now ends for good once nobody is silent.
 
+**A tester saw an owner that did not vouch,** once, though the only other cluster in its `status` answered. The cause is not known. But a rival that was stopped before it could answer would do that, and `status` did not list rivals. It now does, and `remove --cluster` drops one.
+
 ## The proof
 
 `SilentFollowerTest` is new, and `SecondFollowerTest` and `FollowerRecoveryTest` have eight more scenarios. Thirteen new weakenings fail them. The seeds' `Ledger` now also fails if any cluster settles as never applied a batch that any other has acknowledged.

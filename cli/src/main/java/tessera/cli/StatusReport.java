@@ -117,7 +117,7 @@ final class StatusReport {
         out.printf("  does not hear cluster %s, at %s%n", id, peers);
         if (!following.isObject()) {
           out.printf(
-              "    That may have been promoted, or run 0.6.0, so settle cannot say never_applied, and the formats cannot rise. If it is gone for good, run `tessera remove --cluster %s`.%n",
+              "    That may be taking writes, or run 0.6.0, so settle cannot say never_applied, and an upgrade may wait for it. If it is gone for good, run `tessera remove --cluster %s`.%n",
               id);
         }
       }

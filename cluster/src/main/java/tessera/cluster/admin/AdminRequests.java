@@ -91,13 +91,18 @@ public final class AdminRequests {
         otherClusters());
   }
 
+  /** A rival that had answered would no longer be one. */
   private List<NodeStatus.OtherCluster> otherClusters() {
     List<Long> silent = self.clusterLeases().silent();
-    return self.clusterLeases().ofThisHistory().stream()
-        .map(
-            it ->
-                new NodeStatus.OtherCluster(
-                    it.clusterId(), it.peers(), !silent.contains(it.clusterId())))
+    return Stream.concat(
+            self.clusterLeases().ofThisHistory().stream()
+                .map(
+                    it ->
+                        new NodeStatus.OtherCluster(
+                            it.clusterId(), it.peers(), !silent.contains(it.clusterId()))),
+            self.store().lineage().succession().rivals().stream()
+                .map(it -> new NodeStatus.OtherCluster(it.clusterId(), it.peers(), false)))
+        .distinct()
         .toList();
   }
 

@@ -22,7 +22,7 @@ public record NodeStatus(
     @Nullable Following following,
     List<OtherCluster> otherClusters) {
 
-  /** Another cluster of this history: a follower, the source, or another follower of that. */
+  /** Another cluster of this history, or one that a forced promotion has yet to depose. */
   public record OtherCluster(long clusterId, List<String> peers, boolean isAnswering) {}
 
   /**

@@ -14,6 +14,7 @@ import tessera.cluster.env.IntervalTimer;
 import tessera.cluster.env.LocalNode;
 import tessera.cluster.group.Member;
 import tessera.cluster.group.Source;
+import tessera.store.follow.KnownCluster;
 import tessera.store.follow.Promotion;
 import tessera.store.id.Lineage;
 import tessera.store.id.Ownership;
@@ -59,6 +60,7 @@ final class Deposer {
     if (self.deposition().isDisplaced()) {
       yieldTo(self.deposition().otherOwner());
     }
+    rivals().stream().map(Rival::clusterId).filter(this::isRemoved).forEach(this::drop);
     List<Rival> rivals = rivals().stream().flatMap(rival -> chainFrom(rival).stream()).toList();
     if (!rivals.isEmpty() && isOwnersPrimary() && telling.isDue()) {
       rivals.forEach(this::tell);
@@ -142,9 +144,17 @@ final class Deposer {
         if (rival.equals(challenger)) {
           challenger = null;
         }
-        promotion.get().ifPresent(side -> side.forced().dropRival(rival.clusterId()));
+        drop(rival.clusterId());
       }
     }
+  }
+
+  private void drop(long rivalId) {
+    promotion.get().ifPresent(side -> side.forced().dropRival(rivalId));
+  }
+
+  private boolean isRemoved(long clusterId) {
+    return self.store().followers().find(clusterId).filter(KnownCluster::isRemoved).isPresent();
   }
 
   private List<Rival> rivals() {

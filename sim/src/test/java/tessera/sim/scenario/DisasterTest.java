@@ -222,6 +222,24 @@ class DisasterTest extends FollowerScenario {
   }
 
   @Test
+  void aRivalThatNeverAnswersIsListedUntilItIsRemoved() {
+    startBoth();
+    long id = p.store().identity().clusterId();
+    cluster.machines().forEach(Machine::cutPower);
+    force();
+    Machine asked = cluster.machines().getLast();
+    assertThat(cluster.await(asked.call(Service::status)).otherClusters())
+        .singleElement()
+        .matches(other -> other.clusterId() == id && !other.isAnswering());
+
+    cluster.await(asked.call(node -> node.removeCluster(id)));
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(keptMillisOf(cluster, "any")).isPositive();
+    assertThat(cluster.await(asked.call(Service::status)).otherClusters()).isEmpty();
+  }
+
+  @Test
   void anOperatorMaySayThatTheSourceIsGone() {
     startBoth();
     drop(link);

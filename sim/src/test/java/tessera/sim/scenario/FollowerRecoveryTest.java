@@ -252,6 +252,11 @@ class FollowerRecoveryTest extends FollowerScenario {
     startBoth();
     String file = largeFileOf(follower);
     loseCoordinatorsOf(follower);
+    follower.machines().forEach(Machine::kill);
+    // As 0.6.0 has left them, the identities do not say that the history is shared.
+    for (int otherOwnerOffset : List.of(2048, 5632)) {
+      follower.machines().forEach(each -> each.flipByte("identity", otherOwnerOffset));
+    }
     Set<String> lost = lose(follower, file);
 
     assertNoSalvage(follower, lost);
