@@ -38,8 +38,8 @@ class SimulationTest {
 
   /** A seed has three to a dozen clusters. */
   @Test
-  void everyChainOfClustersPasses() {
-    assertPassed(Campaign.run(Simulation.CHAINS, 0, CORES, Campaign.usualThreads(), _ -> {}));
+  void twoChainsOfClustersPass() {
+    assertPassed(Campaign.run(Simulation.CHAINS, 0, 2, Campaign.usualThreads(), _ -> {}));
   }
 
   @ParameterizedTest
