@@ -36,6 +36,7 @@ The two that concern a node behind were not timed apart on real processes. Each 
 - **Bytes that are passed on have not been verified.** Each node checks the whole file as before, and holds nothing until then. A wrong chunk now costs a second copy at every hop below it.
 - **The last chunks are readable while the file is sealed.** Otherwise each hop's sync, load and warming would still follow the last's.
 - **A far window has 32 chunks while recipes halve them,** which is no more bytes than 16 whole ones. That allows 240 MB/s at 70 ms, about the pace of the source's own standby.
+- **A copy that gives way asks for nothing while it writes,** as before. At first it did, and `CopyTest` then waited 55 ms behind a copy's chunks, where 50 are allowed.
 - **0.6.0** ignores the outlook and gives none. Under such a parent a node gains only the chunks side by side.
 
 ## Slowing the feed
@@ -55,6 +56,13 @@ The rate of the last quarter second, by which listed standbys are judged, would 
 
 The feed was slower while the node caught up, since they shared the cores, and builds ran beside two of the runs.
 A node of 0.6.0 under a new primary came back too, at 6,000 a second.
+
+| a follower on the same machine, 4,000 puts a second for 50 s, one run each | largest merge | its standby's lag: p50, p99, most |
+| --- | --- | --- |
+| Before | 273 MiB | 0.11, 1.89 and 2.36 s |
+| After | 265 MiB | 0.11, 0.31 and 0.43 s |
+
+No real run had a distant follower, or a merge of gigabytes. The shedding for a returning node was shown only in the simulator.
 
 ## What remains
 

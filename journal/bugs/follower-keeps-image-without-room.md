@@ -9,7 +9,7 @@
 **Fix.** `ImageRoom` compares what the images lack with the free space, here and on a standby. If they do not fit, nothing of them is fetched, other spare files go, and `status` says how much more is needed. After 15 s they are given up for newer ones.
 Fetching until the disk is full and then giving up would have sent most of the index across the link every few seconds.
 
-**Test.** `FollowerLinkTest.anImageThatHasNoRoomIsGivenUpForOneOfASourceThatHasShrunk`, with one partition and with two. It catches a weakening.
+**Test.** `FollowerLinkTest.anImageThatHasNoRoomIsGivenUpForOneOfASourceThatHasShrunk`, with one partition and with two. It catches a weakening. In the tester's script the follower now serves once the source has shrunk.
 
 **Cost.** The source makes an image every 15 s for a follower that has no room.
 
