@@ -63,6 +63,15 @@ It drives `Versioning` with a variable in place of the index. `LatePatchesTest` 
 Past the bounds, the put's own value and the values from before the newest filter go last. More than 16 late patches of one field from before a filter can still end wrongly, either way.
 Filters that 0.6.0 remembered are not in the root's list of fields, so until one runs again, it judges a listing on sale as 0.6.0 did.
 
+## What a tester then found, and is still open
+
+A model that had written none of it tried this on the real programs. `known-issues/held_listing_on_sale.py` shows the first two.
+
+- A `delete_where` that is not remembered, such as one with no version or with a range, passes over held puts. A late patch then brings one back. `HeldPutScan` could find them for it too, but every such delete would pay for the scan.
+- A late patch has taken a listing into a filter, and its export is imported over an earlier one. The put's version ties, so only the patch is applied, and a `restore` of a patch is not put to the filters. The listing stays on sale.
+- Exception 2 holds for a `patch_where` too: it goes by the present values.
+- A filter that 0.6.0 remembered is not in the root's lists. So it does not stop a put below the floor, and after a change of its field's type a filter of the new type hides it. Running `FilterRepair` when the formats rise would mend that.
+
 ## What it costs
 
 Milliseconds for a batch, with 100,000 listings and a filter of `product` that is newer than every line, as with a counter for each product. Three alternating runs on four cores of a busy machine.

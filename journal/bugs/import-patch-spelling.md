@@ -6,4 +6,6 @@
 
 **Fix.** It uses ICU's full case folding, and takes Turkish I and İ for their small letters.
 
+A tester, which was a model, then showed that the column `Masse` (mass) replaced `Maße` (dimensions). Unless one of the two is in capitals, such a row is now rejected as doubtful.
+
 **Test.** `ErasuresTest.aColumnFindsItsAttributeUnderFullCaseFolding`.

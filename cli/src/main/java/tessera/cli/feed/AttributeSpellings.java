@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,11 +34,20 @@ final class AttributeSpellings {
     for (String name : given.propertyNames()) {
       boolean isExact = stored.has(name) || names.isRenamedTo(field + "." + name);
       String meant = isExact ? name : meantBy(name, field, given, stored);
+      if (differInSharpS(name, meant)) {
+        throw doubt(field, name, "may be a new attribute, or " + meant);
+      }
       if (respelt.replace(meant, given.get(name)) != null) {
         throw doubt(field, name, "means %s, as another column does".formatted(meant));
       }
     }
     return respelt;
+  }
+
+  /** Only capitals must write ß as SS. Otherwise Masse (mass) is not Maße (dimensions). */
+  private static boolean differInSharpS(String one, String other) {
+    return one.contains("ß") != other.contains("ß")
+        && Stream.of(one, other).allMatch(name -> name.chars().anyMatch(Character::isLowerCase));
   }
 
   private String meantBy(String name, String field, ObjectNode given, JsonNode stored) {

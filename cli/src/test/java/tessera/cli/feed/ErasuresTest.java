@@ -62,6 +62,14 @@ class ErasuresTest {
     assertThat(run.operations.toString()).contains(json("'specs':{'%s':'XL'}".formatted(stored)));
   }
 
+  @Test
+  void aColumnThatMayBeAnotherWordReplacesNoAttribute() throws IOException {
+    run.existing.put("b", json("{'id':'b','specs':{'Maße':'10 x 20 cm'}}"));
+    run.of("a.csv", "id,specs.Masse\nb,2 kg\n", "--patch");
+    assertThat(run.operations).isEmpty();
+    assertThat(run.said()).contains("may be a new attribute, or Maße");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"specs.SIZE\nb,S", "specs.Colour,specs.COLOUR\nb,x,y"})
   void aColumnThatMayMeanAnotherAttributeIsRejected(String table) throws IOException {
