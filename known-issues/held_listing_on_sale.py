@@ -6,13 +6,13 @@ With `delete`, a delete_where without a version passes over it, and a late patch
 With `import`, its export's line meets the listing as an earlier export had it. The control has no earlier one."""
 from rig import ARGUMENTS, CONTROL, main
 
-PUT = {"put": {"id": "a", "seller": "s", "condition": "new"}, "version": 10}
+PUT = {"put": {"id": "a", "title": "kettle", "seller": "s", "condition": "new"}, "version": 10}
 FILTER = {"delete_where": {"condition": "draft"}, "version": 30}
 TO_DRAFT = {"patch": {"id": "a", "condition": "draft"}, "version": 15}
 TO_NEW = {"patch": {"id": "a", "condition": "new"}, "version": 20}
 REMOVE = {"delete_where": {"seller": "s"}}
 RESTORE_FILTER = {"restore_filter": {"condition": "draft"}, "version": 30}
-RESTORE = {"restore": {"id": "a", "seller": "s", "condition": "draft"},
+RESTORE = {"restore": {"id": "a", "title": "kettle", "seller": "s", "condition": "draft"},
            "versions": {"deleted": True, "whole": 10, "fields": {"id": 30, "condition": 15}}}
 ORDERS = {
     "delete": [PUT, FILTER, TO_DRAFT, *([TO_NEW, REMOVE] if CONTROL else [REMOVE, TO_NEW])],
