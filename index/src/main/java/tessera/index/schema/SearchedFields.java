@@ -50,16 +50,25 @@ public final class SearchedFields {
 
   /** The words of the index that stand for a word, or for a start. There is at least one. */
   public List<String> indexed(String word) {
-    if (lists != Lists.OWN) {
+    if (lists != Lists.OWN && !isMarkedCode(word)) {
       return List.of(word);
     }
     List<String> marked = new ArrayList<>(fields.size());
     for (Field field : fields) {
       Language language = field.language();
-      if (!Language.isStem(word) || (language != null && word.startsWith(language.stemMark()))) {
+      String code = language == null ? null : language.codeIn(word);
+      if (code != null) {
+        marked.add(FieldWords.markOf(field.ordinal()) + code);
+      } else if (!Language.isStem(word)
+          || (language != null && word.startsWith(language.stemMark()))) {
         marked.add(FieldWords.markOf(field.ordinal()) + word);
       }
     }
     return marked.isEmpty() ? List.of(FieldWords.markOf(0) + word) : marked;
+  }
+
+  private boolean isMarkedCode(String word) {
+    return Language.isStem(word)
+        && analysis.languages().stream().anyMatch(language -> language.codeIn(word) != null);
   }
 }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -128,6 +129,16 @@ public enum Language {
 
   public static boolean isStem(String word) {
     return !word.isEmpty() && word.charAt(0) == STEM_SIGN;
+  }
+
+  /**
+   * A word with a digit has no stem. Behind this language's mark it stands for itself in a field of
+   * the language, which only lists by field can tell. This gives the word of such a one.
+   */
+  public @Nullable String codeIn(String marked) {
+    return marked.startsWith(stemMark) && Ascii.hasDigit(marked.substring(stemMark.length()))
+        ? marked.substring(stemMark.length())
+        : null;
   }
 
   /** What each of its stems starts with, as a word of the index. */

@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.index.text.TextPiece.Kind;
 
 /**
@@ -169,14 +171,15 @@ final class QuerySpellings {
 
   /**
    * A listing may lack a language's stop words if it has a word beside them in that language. Only
-   * a stem says in which kind of field a word is, so that word's stem stands for them too.
+   * a stem says in which kind of field a word is, so that word's stem stands for them too, or else
+   * its {@linkplain Language#codeIn marked code}.
    */
   private void addLinks(Language language, BitSet links, boolean unfinished) {
     List<Alternative> stems =
         alternatives.stream()
             .filter(other -> other.words().getFirst().startsWith(language.stemMark()))
             .toList();
-    for (Alternative stem : stems) {
+    for (Alternative stem : Stream.concat(stems.stream(), codesOf(language)).toList()) {
       if (stem.from() > 0 && links.get(stem.from() - 1)) {
         int from = links.previousClearBit(stem.from() - 1) + 1;
         alternatives.add(new Alternative(from, stem.to(), stem.words()));
@@ -194,6 +197,14 @@ final class QuerySpellings {
         completions.add(new Alternative(from, last, List.of(start)));
       }
     }
+  }
+
+  private Stream<Alternative> codesOf(Language language) {
+    List<QueryWord> words = query.words();
+    return IntStream.range(0, words.size())
+        .filter(at -> Ascii.hasDigit(words.get(at).word()))
+        .mapToObj(
+            at -> new Alternative(at, at + 1, List.of(language.stemMark() + words.get(at).word())));
   }
 
   /** Version 2 stores those of the text before it is folded. */

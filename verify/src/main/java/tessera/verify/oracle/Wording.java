@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import tessera.index.schema.Schema;
 import tessera.index.text.Alternative;
 import tessera.index.text.Analysis;
 import tessera.index.text.HalfTypedGuess;
+import tessera.index.text.Language;
 import tessera.index.text.ParsedQuery;
 import tessera.index.text.QueryWord;
 import tessera.index.text.Synonym;
@@ -65,6 +67,11 @@ final class Wording {
   /** For some words, a term that a listing has if its headline has the word. */
   private final Map<Term, Term> headlineTerms = new HashMap<>();
 
+  /** For some codes, one that it has if a field of a language has the code. */
+  private final Map<Map.Entry<Language, Term>, Term> codeTerms = new HashMap<>();
+
+  private final boolean isIndexedByField;
+
   Wording(
       JsonNode request,
       JsonNode synonyms,
@@ -72,6 +79,7 @@ final class Wording {
       Vocabulary vocabulary,
       Listings listings) {
     this.listings = listings;
+    isIndexedByField = schema.isIndexedByField();
     groups = new Groups(request, schema);
     this.vocabulary = vocabulary;
     analysis = Searched.by(request, schema).analysis();
@@ -172,9 +180,16 @@ final class Wording {
     List<Term> terms = new ArrayList<>();
     for (Field field : fields) {
       Cell cell = item.cell(field);
+      int start = terms.size();
       terms.addAll(cell == null ? List.of() : cell.terms());
-      if (cell != null && field.headline()) {
-        terms.addAll(inHeadline(cell.terms()));
+      codeTerms.forEach(
+          (code, own) -> {
+            if (code.getKey() == field.language() && item.has(field, code.getValue())) {
+              terms.add(own);
+            }
+          });
+      if (field.headline()) {
+        terms.addAll(inHeadline(terms.subList(start, terms.size())));
       }
     }
     Term ofId = termsById.get(item.id());
@@ -302,7 +317,19 @@ final class Wording {
   }
 
   private List<Term> termsOf(List<String> words) {
-    return words.stream().map(vocabulary::word).toList();
+    List<Term> terms = new ArrayList<>();
+    for (String word : words) {
+      Language own =
+          analysis.languages().stream()
+              .filter(language -> isIndexedByField && language.codeIn(word) != null)
+              .findFirst()
+              .orElse(null);
+      terms.add(vocabulary.word(own == null ? word : Objects.requireNonNull(own.codeIn(word))));
+      if (own != null) {
+        terms.add(codeTerms.computeIfAbsent(Map.entry(own, terms.getLast()), _ -> new Term()));
+      }
+    }
+    return terms;
   }
 
   private List<Term> confined(List<Term> words, boolean toHeadline) {

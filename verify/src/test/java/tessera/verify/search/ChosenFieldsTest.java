@@ -55,6 +55,17 @@ class ChosenFieldsTest extends ShopFixture {
   }
 
   @Test
+  void aStopWordIsLeftOutBesideACodeInItsLanguage() {
+    put("with", "'titel':'Hülle für S24'");
+    put("without", "'titel':'Hülle S24'");
+    put("english", "'title':'Case S24','titel':'Hülle'");
+    for (String more : List.of("", ",'prefix':true", ",'in':['title','titel']")) {
+      assertThat(ids("'q':'für s24','highlight':['titel']" + more))
+          .containsExactly("with", "without");
+    }
+  }
+
+  @Test
   void otherFieldsAddNothingToAScore() {
     put("bare", "'titel':'Roter Stuhl','brand':'Acme'");
     put("full", "'title':['Stuhl roter acme','x'],'titel':'Roter Stuhl','brand':'Acme'");

@@ -13,6 +13,7 @@ import tessera.index.search.plan.MatchKey;
 import tessera.index.segment.IndexView;
 import tessera.index.segment.TermFinder;
 import tessera.index.terms.Term;
+import tessera.index.text.Language;
 
 /**
  * The words and starts that one search's {@link WordForms} name. Synonyms and guesses name the same
@@ -52,7 +53,7 @@ final class SoughtTerms {
 
   /** Appends the terms under which the searched fields have a word. */
   void addWord(String folded, List<Sought> into) {
-    if (searched.areAll()) {
+    if (searched.areAll() && !Language.isStem(folded)) {
       into.add(word(folded));
     } else {
       searched.indexed(folded).forEach(own -> into.add(word(own)));
