@@ -8,7 +8,7 @@
 
 **Fix.** Each typed word is parsed as a search with `prefix` is, and the value is analysed as a listing's text is.
 
-**Two wrong turns.** `batteri` at first missed "Batteries", which is stored as "battery". The search mends that in its planner, with `Plurals.hiddenCompletions`. And the sieve below at first lost `µF`, which a query spells "uf".
+**Three wrong turns.** A model that tested this fix found that the keyword `P&amp;G` was read as HTML. `batteri` at first missed "Batteries", which is stored as "battery". The search mends that in its planner, with `Plurals.hiddenCompletions`. And the sieve below at first lost `µF`, which a query spells "uf".
 
 | ns for a value of 16 characters, one thread on a busy machine | ASCII | with an accent |
 | --- | --- | --- |

@@ -16,4 +16,6 @@ A model that is already stored has lost those members, so it must be sent again.
 **Test.** `ModelFilesTest`, with two more files that XGBoost 3.4.2 wrote. Once, 161 further models of XGBoost 1.7.6, 2.1.4 and 3.4.2 were read: six objectives, each with dropout, early stopping, both, forests, pruning and constraints.
 None was refused, and each gave its library's margins for 600 rows within 2e-6.
 
+**Found afterwards,** by a model that tested this fix: XGBoost 3.4 writes `-Infinity` for some splits under monotone constraints, and such a file was refused, as in 0.6.0. It is now read, and `ModelFilesTest` has one. Our own constrained models had no such split.
+
 **Cost.** None to a search. A future release of either library that adds a member is refused until it is listed.

@@ -37,9 +37,13 @@ public record WordStarts(List<ParsedQuery> parts) {
       return false;
     }
     List<String> own = new ArrayList<>();
-    // A keyword is shown as it is, so nothing in it is a tag.
-    NEWEST.indexWords(value.replace('<', ' '), null, word -> own.add(word.utf8ToString()));
-    return parts.stream().allMatch(part -> isIn(part, own));
+    if (value.indexOf('<') < 0 && value.indexOf('&') < 0) {
+      NEWEST.indexWords(value, null, word -> own.add(word.utf8ToString()));
+    } else {
+      // A keyword is shown as it is, so nothing in it is a tag or an entity.
+      NEWEST.indexRules(value, own::add);
+    }
+    return parts.stream().allMatch(part -> isIn(part, own, folded));
   }
 
   /** This rules most values out in far less time than their words take. */
@@ -53,11 +57,14 @@ public record WordStarts(List<ParsedQuery> parts) {
     return true;
   }
 
-  private static boolean isIn(ParsedQuery part, List<String> own) {
+  private static boolean isIn(ParsedQuery part, List<String> own, String folded) {
     List<QueryWord> words = part.words();
     BitSet found = new BitSet();
     for (int at = 0; at < words.size(); at++) {
-      found.set(at, own.contains(words.get(at).word()) || startsOne(words.get(at).typed(), own));
+      String typed = words.get(at).typed();
+      // "H&H" reads as initials, but may be on its way to "H&Home".
+      boolean isCutShort = typed.indexOf('&') > 0 && folded.contains(typed);
+      found.set(at, isCutShort || own.contains(words.get(at).word()) || startsOne(typed, own));
     }
     if (part.starts().stream().anyMatch(start -> startsOne(start, own))) {
       found.set(words.size() - 1);

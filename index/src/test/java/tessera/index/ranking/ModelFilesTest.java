@@ -31,6 +31,7 @@ class ModelFilesTest {
     "xgboost-regressor.json, 2e-6",
     "xgboost-classifier.json, 1e-6",
     "xgboost-dropout.json, 2e-6",
+    "xgboost-monotone.json, 2e-6",
     "xgboost-stopped.json, 2e-6"
   })
   void predictsAsItsLibraryDoes(String file, double tolerance) throws IOException {

@@ -49,9 +49,11 @@ for name, objective, labels in [("ranker", "rank:ndcg", grades), ("regressor", "
     model.save_model(f"xgboost-{name}.json")
     trained[f"xgboost-{name}.json"] = lambda rows, model=model: model.predict(xgboost.DMatrix(rows), output_margin=True)
 # What the scikit-learn interface predicts once it has loaded the file. The second stops early, and has two trees a round.
+# The third has splits at -Infinity.
 for name, options in [("dropout", {"n_estimators": 6, "rate_drop": 0.4}),
-                      ("stopped", {"n_estimators": 50, "early_stopping_rounds": 2, "num_parallel_tree": 2, "subsample": 0.7})]:
-    model = xgboost.XGBRegressor(max_depth=2, random_state=1, **options)
+                      ("stopped", {"n_estimators": 50, "early_stopping_rounds": 2, "num_parallel_tree": 2, "subsample": 0.7}),
+                      ("monotone", {"n_estimators": 4, "max_depth": 5, "monotone_constraints": (1, 1, 1, -1, 1)})]:
+    model = xgboost.XGBRegressor(**{"max_depth": 2, "random_state": 1, **options})
     model.fit(x, worth, eval_set=[(x, (worth + worth.mean()) / 2)], verbose=False).save_model(f"xgboost-{name}.json")
     model = xgboost.XGBRegressor()
     model.load_model(f"xgboost-{name}.json")
