@@ -18,6 +18,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Large merges, and how large a segment should be](large-merges.md)
 - [Shipping merges](shipping-merges.md)
 - [Merge copies beside the log](copies-beside-the-log.md)
+- [Fetching ahead, for a node that is behind and a follower](fetching-ahead.md)
 
 ## Segments, memory and disk
 
@@ -115,6 +116,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [An independent check of follower clusters](checking-the-followers.md)
 - [Listings that 0.4.0 put in the wrong partition are reported, and not moved](misplaced-listings.md)
 - [Who may write is kept in each node's identity](who-may-write.md)
+- [Random chains of clusters in the simulator](chains-of-clusters.md)
 
 ## Text, matching and ranking
 
@@ -226,6 +228,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Names in an object store are not used again](backup-names-in-object-stores.md)
 - [Raising the formats once, before any fix](formats-of-0.5.0.md)
 - [The Helm chart](kubernetes.md)
+- [The changes of earlier releases](earlier-changes.md)
 - [Opening the formats of 0.7.0](formats-of-0.7.0.md)
 
 ## Testing, measuring and the code
