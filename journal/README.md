@@ -285,6 +285,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The operator's tools in 0.6.0](testing-the-tools-of-0.6.0.md)
 - [Trying to break the fixes of words and pages](testing-the-fixes-of-words-and-pages.md)
 - [Trying to break the fixes of histories](testing-the-fixes-of-histories.md)
+- [Trying to break the fixes of versions](testing-the-fixes-of-versions.md)
 
 ## Reports of runs
 

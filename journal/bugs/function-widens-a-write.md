@@ -11,3 +11,9 @@
 **Test.** `values.mjs`, run by `ClientWritesIT`, which failed before.
 
 **Cost.** Encoding 20 listings takes 58 µs against 39, and 20 vectors 1.7 ms against 0.7. Python's encoder already refused all of these.
+
+## Another input, and Java too
+
+A model that tested this fix gave a `Money` whose amount is private (`opaque-value-widens-write`). JavaScript and Java both sent `{}`, which for a number is a range without bounds. So an `if` passed, and a delete took all of a seller's listings.
+JavaScript now throws for an instance with no member to send, in a request or a guard, and Java's `Filter` for a bean with no property. `values.mjs` and `OddValuesTest` have the cases, which failed before.
+The server could refuse a range without bounds anywhere in a write, which would cover every client. That would break programs that build ranges from optional bounds, and was not tried.

@@ -68,6 +68,10 @@ function dataOf(value: unknown, path: string): unknown {
 
 function membersOf(value: object, path: string, part: Part): [string, unknown][] {
   if (part !== "listing") requireAllOwn(value, path);
+  // As an empty object it would be a range without bounds, or a filter that all pass.
+  if (part !== "listing" && prototypesOf(value).length > 0 && Object.keys(value).length === 0) {
+    throw unsendable(path, "an instance that shows no member");
+  }
   // A class may keep its methods in its instances.
   const hasMethods = part === "listing" && prototypesOf(value).length > 0;
   return Object.entries(value).filter(

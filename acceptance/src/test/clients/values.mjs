@@ -14,6 +14,15 @@ const client = await connect("node:1", {
   },
 });
 
+class Money {
+  #amount;
+  constructor(amount) {
+    this.#amount = amount;
+  }
+  valueOf() {
+    return this.#amount;
+  }
+}
 class Owned {
   #seller = "s1";
   stock = 0;
@@ -43,6 +52,8 @@ for (const widened of [
   { patch: { id: "a", price: new Number(NaN) } },
   { patch: { id: "a", note: Promise.resolve("red") } },
   { patch: { id: "a", vector: new Float32Array([NaN]) } },
+  { delete_where: { seller: "s1", price: new Money(3) } },
+  { patch: { id: "a", price: 1 }, if: new Money(3) },
   { delete_where: { seller: undefined, stock: 0 } },
   { delete_where: { stock: 0 }, at_most: undefined },
   { delete_where: { stock: 0, id: new Set(["a"]) } },

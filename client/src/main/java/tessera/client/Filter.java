@@ -4,6 +4,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.exc.InvalidDefinitionException;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -12,10 +15,18 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>A field is one of the schema, or one attribute as {@code "specs.colour"}.
  */
 public final class Filter {
+  /** A bean with no property would be sent as a range without bounds. */
+  private static final JsonMapper STRICT =
+      Reply.JSON.rebuild().enable(SerializationFeature.FAIL_ON_EMPTY_BEANS).build();
+
   @JsonValue private final ObjectNode entry;
 
   private Filter(String name, Object operand) {
-    entry = Reply.JSON.createObjectNode().set(name, Reply.JSON.valueToTree(operand));
+    try {
+      entry = STRICT.createObjectNode().set(name, STRICT.valueToTree(operand));
+    } catch (InvalidDefinitionException unsendable) {
+      throw new IllegalArgumentException(name + ": a value cannot be sent as JSON", unsendable);
+    }
   }
 
   /** The field has any of the values: strings, numbers, booleans, times or {@link Range}s. */

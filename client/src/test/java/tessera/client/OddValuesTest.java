@@ -35,6 +35,15 @@ class OddValuesTest {
   }
 
   @Test
+  void anObjectThatShowsNothingIsNoRangeWithoutBounds() {
+    final class Money {}
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Filter.where("price", new Money()))
+        .withMessageContaining("price");
+  }
+
+  @Test
   void aFieldsNameMayHoldAComma() {
     assertThat(tessera.get("a", Query.all().fields("w,h"))).isPresent();
     assertThat(cluster.last().json().at("/fields/0").asString()).isEqualTo("w,h");
