@@ -104,7 +104,6 @@ public sealed interface FollowMessage extends Message {
    * A primary's account of its cluster.
    *
    * @param owner itself, or the heir to which it has last handed over
-   * @param release the recorded one by which it has, if the heir could act on that
    * @param leaseNanos it is not promoted by force until this long after it was asked
    * @param reads the newest formats that all its nodes are known to read
    */
@@ -112,7 +111,6 @@ public sealed interface FollowMessage extends Message {
       long id,
       List<String> peers,
       @Nullable Ownership owner,
-      @Nullable Lineage release,
       long leaseNanos,
       Formats reads,
       List<KnownCluster> known)

@@ -132,13 +132,7 @@ final class ClusterWatch {
     if (lease.isPresent()) {
       var answer =
           new FollowMessage.Account(
-              id,
-              own.get().peers(),
-              owner(),
-              promoter.openRelease().orElse(null),
-              lease.get().toNanos(),
-              formatsRead(),
-              known.list());
+              id, own.get().peers(), owner(), lease.get().toNanos(), formatsRead(), known.list());
       self.sendToAnyAt(ask.replyTo(), ask.clusterId(), answer);
     } else if (!ask.wasPassedOn()) {
       self.primary()
@@ -179,7 +173,6 @@ final class ClusterWatch {
             at ->
                 self.clusterLeases()
                     .grant(clusterId, from.peer(), at + account.leaseNanos(), account.reads()));
-    Optional.ofNullable(account.release()).ifPresent(it -> promoter.onReleaseOf(clusterId, it));
   }
 
   private void shareAtHome() {

@@ -56,9 +56,6 @@ final class Promoter {
   private long urgedAtNanos;
   private Epoch urgedIn = Epoch.NONE;
 
-  /** The last that it has begun to return. A successor finds that in the record. */
-  private long returnedTimeline;
-
   /** {@code own} describes this cluster to one that is to follow it. */
   Promoter(
       NodeContext context,
@@ -194,49 +191,8 @@ final class Promoter {
                             _ -> ask.follower().after(release), () -> tell.accept(release))));
   }
 
-  /** Its recorded release, if that is a return, or if it could take the writes back. */
-  Optional<Lineage> openRelease() {
-    Lineage lineage = self.store().lineage();
-    return self.source()
-        .recorded()
-        .map(Source::release)
-        .filter(
-            it -> it.isReturn() || (lineage.followsWhole() && it.timeline() == lineage.timeline()));
-  }
-
-  /**
-   * Takes another cluster's {@link #openRelease}. If a forced recovery has taken the fence from the
-   * heir, each of the two would follow the other for good. So the heir returns the writes, and the
-   * old owner goes on with all that it has copied of them.
-   */
-  void onReleaseOf(long clusterId, Lineage release) {
-    Promotion side = promotion.get().orElse(null);
-    Source source = self.source().recorded().filter(it -> it.clusterId() == clusterId).orElse(null);
-    if (side == null || source == null || self.deposition().hasHappened() || !knowsNoLaterOwner()) {
-      return;
-    }
-    Lineage recorded = source.release();
-    if (release.isReturn()) {
-      side.onReturn(release);
-    } else if (recorded == null || recorded.timeline() < release.timeline()) {
-      side.returnOf(clusterId, release)
-          .ifPresent(
-              returned -> {
-                returnedTimeline = release.timeline();
-                recorder.record(_ -> source.after(returned), () -> {});
-              });
-    }
-  }
-
-  /** The heir may have handed over to a third cluster, and have lost that too. */
-  private boolean knowsNoLaterOwner() {
-    return self.clusterLeases().silent().isEmpty() && self.source().otherHeirId().isEmpty();
-  }
-
   void onReleased(FollowMessage.Released news) {
-    if (news.release().timeline() != returnedTimeline) {
-      promotion.get().ifPresent(side -> side.onRelease(news.release()));
-    }
+    promotion.get().ifPresent(side -> side.onRelease(news.release()));
   }
 
   private boolean isCloseBehind() {

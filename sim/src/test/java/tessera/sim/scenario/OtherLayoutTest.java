@@ -30,7 +30,6 @@ import tessera.sim.cluster.Machine;
 import tessera.sim.cluster.SimulatedGroup;
 import tessera.sim.probe.Mirror;
 import tessera.store.config.ConfigChange;
-import tessera.store.id.Lineage;
 import tessera.store.id.Token;
 import tessera.store.read.Snapshot;
 import tessera.store.write.WriteOutcome;
@@ -92,29 +91,6 @@ class OtherLayoutTest extends FollowerScenario {
       assertThat(refusalOf(reader, at(used))).as("a read of the old snapshot").isEmpty();
       assertThat(refusalOf(reader, after(used))).contains(Refusal.Code.LAGGING);
     }
-  }
-
-  @Test
-  void anHeirWhoseDisksAreAllOldReturnsTheWrites() {
-    start(Layout.of(2).withPartitions(partitions));
-    startFollower(cluster.layout().withPartitions(followers));
-    Token before = churn(ofSeconds(1));
-    assertHasJustThoseListings(follower);
-    var old = backUp(follower);
-    promote();
-    Token lost = cluster.save("lost").token();
-    cluster.leaveFaultModel();
-    old.forEach(Machine::rollBack);
-    cluster.machines().forEach(Machine::start);
-
-    swap();
-    awaitRole(cluster, Lineage.Role.OPEN);
-    cluster.awaitHealthy();
-    churn(ofSeconds(2));
-
-    assertHasJustThoseListings(follower);
-    assertThat(refusalOf(follower.primary(), after(before))).isEmpty();
-    assertThat(refusalOf(follower.primary(), after(lost))).contains(Refusal.Code.WRITE_LOST);
   }
 
   @Test

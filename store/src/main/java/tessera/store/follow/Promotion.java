@@ -39,15 +39,6 @@ public interface Promotion {
   /** On a follower: takes over, if this is the release of the fence that it holds. */
   void onRelease(Lineage release);
 
-  /**
-   * On a follower: if its source has released a fence for it that it has since lost, the release by
-   * which it returns the writes. It must record that, and then never take that timeline.
-   */
-  Optional<Lineage> returnOf(long sourceId, Lineage release);
-
-  /** On the old owner: takes the writes back, if this is its heir's return of them. */
-  void onReturn(Lineage release);
-
   /** Whether it is at work, and has logged no change of role that is not yet committed. */
   boolean isSettled();
 

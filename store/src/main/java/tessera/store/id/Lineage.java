@@ -90,16 +90,6 @@ public record Lineage(
         role, historyIdOr(id), timeline, epochOffset, turn, heir, sourcePartitions, succession);
   }
 
-  /** Of a release: whether it returns a timeline that its cluster has lost, and so has no fence. */
-  public boolean isReturn() {
-    return heir != 0 && turn.position().equals(LogPosition.START);
-  }
-
-  /** Whether it has a state of its source's, from which it could go on. */
-  public boolean followsWhole() {
-    return role == Role.FOLLOWING || role == Role.RELAYING;
-  }
-
   /** Whether its cluster follows, has followed or has been fenced. */
   public boolean isShared() {
     return !takesWrites() || historyId != 0;

@@ -46,7 +46,7 @@ final class ForcedTurns implements ForcedPromotion {
   @Override
   public void take(long historyId, List<Rival> others) {
     Lineage own = lineage();
-    boolean isWhole = own.followsWhole();
+    boolean isWhole = own.role() == Lineage.Role.FOLLOWING || own.role() == Lineage.Role.RELAYING;
     if (!isWhole || !turns.isSettled() || !turns.mayLog()) {
       return;
     }

@@ -7,11 +7,7 @@ import tessera.store.config.Formats;
 import tessera.store.context.StoreContext;
 import tessera.store.follow.ForcedPromotion;
 import tessera.store.follow.Promotion;
-import tessera.store.id.Epoch;
 import tessera.store.id.Lineage;
-import tessera.store.id.LogId;
-import tessera.store.id.LogPosition;
-import tessera.store.log.SeqJump;
 import tessera.store.manifest.LogTail;
 import tessera.store.round.Builders;
 import tessera.store.write.round.RoundLog;
@@ -121,78 +117,28 @@ public final class PlannedPromotion implements Promotion {
 
   @Override
   public void onRelease(Lineage release) {
-    if (turns.isSettled() && holdsFenceOf(release)) {
-      // In doubt it passes every epoch that an earlier TAKE can have led to, and so seq jumps.
-      boolean isInDoubt =
-          tail.staged().log().following().isInDoubt() && unreleasedTimeline != lineage().timeline();
-      long fenced = tail.staged().tokenEpoch().value();
-      long offset = isInDoubt ? fenced : fenced + 1 - tail.nextId().epoch().value();
-      take(release.timeline(), offset);
-    }
-  }
-
-  private boolean holdsFenceOf(Lineage release) {
-    Lineage own = lineage();
-    return own.role() == Lineage.Role.FOLLOWING
-        && own.heir() == clusterId
-        && release.timeline() == own.timeline() + 1
-        && release.turn().equals(own.turn());
-  }
-
-  private void take(long timeline, long epochOffset) {
-    Lineage own = lineage();
-    turns.log(
-        new Lineage(
-            Lineage.Role.OPEN,
-            own.historyId(),
-            timeline,
-            epochOffset,
-            tail.nextId(),
-            0,
-            0,
-            own.succession()));
-  }
-
-  /**
-   * A lost TAKE's offset was at most the fence's epoch, so no lost token has a later one than this.
-   */
-  @Override
-  public Optional<Lineage> returnOf(long sourceId, Lineage release) {
-    Lineage own = lineage();
-    if (!turns.isSettled()
-        || !own.copies()
-        || release.heir() != clusterId
-        || release.timeline() <= own.timeline()
-        || holdsFenceOf(release)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new Lineage(
-            Lineage.Role.FOLLOWING,
-            release.historyId(),
-            release.timeline() + 1,
-            epochOf(release).value(),
-            new LogId(tail.nextId().epoch(), LogPosition.START),
-            sourceId,
-            own.sourcePartitions(),
-            release.succession()));
-  }
-
-  /** Its own epoch is added, so that it issues no token again if it loses this TAKE too. */
-  @Override
-  public void onReturn(Lineage release) {
     Lineage own = lineage();
     if (turns.isSettled()
-        && turns.mayLog()
-        && own.followsWhole()
-        && release.heir() == clusterId
-        && release.timeline() == own.timeline() + 1) {
-      take(release.timeline(), SeqJump.forcedAfter(epochOf(release)).value());
+        && own.role() == Lineage.Role.FOLLOWING
+        && own.heir() == clusterId
+        && release.timeline() == own.timeline() + 1
+        && release.turn().equals(own.turn())) {
+      // In doubt it passes every epoch that an earlier TAKE can have led to, and so seq jumps.
+      boolean isInDoubt =
+          tail.staged().log().following().isInDoubt() && unreleasedTimeline != own.timeline();
+      long fenced = tail.staged().tokenEpoch().value();
+      long offset = isInDoubt ? fenced : fenced + 1 - tail.nextId().epoch().value();
+      turns.log(
+          new Lineage(
+              Lineage.Role.OPEN,
+              own.historyId(),
+              release.timeline(),
+              offset,
+              tail.nextId(),
+              0,
+              0,
+              own.succession()));
     }
-  }
-
-  private static Epoch epochOf(Lineage release) {
-    return release.tokenEpoch(release.turn().epoch());
   }
 
   @Override
