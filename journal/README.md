@@ -274,6 +274,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The last check of 0.5.0](final-check-of-0.5.0.md)
 - [The last check of 0.6.0: the promises](final-check-of-0.6.0.md)
 - [What 0.6.0 aimed at, and what it missed](what-0.6.0-missed.md)
+- [The first fixes of 0.7.0: what testing them showed, and what is left](first-fixes-of-0.7.0.md)
 - [Trying to break the fixes of the losses](testing-the-fixes-of-losses.md)
 - [Testing the health policy](testing-the-health-policy.md)
 - [Testing the feed of changes](testing-the-feed.md)
@@ -286,6 +287,8 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [Trying to break the fixes of words and pages](testing-the-fixes-of-words-and-pages.md)
 - [Trying to break the fixes of histories](testing-the-fixes-of-histories.md)
 - [Trying to break the fixes of versions](testing-the-fixes-of-versions.md)
+- [Trying to break the fixes of the clients and of old snapshots](testing-the-fixes-of-clients.md)
+- [Trying to break the fixes of heirs](testing-the-fixes-of-heirs.md)
 
 ## Reports of runs
 

@@ -23,8 +23,10 @@
 
 ## Why it was taken out
 
-Another model tested it on real processes, and lost acknowledged writes in two runs of two. The heir returned the writes, the old source was cut off before the heir had copied its image, and the heir was promoted by force. At its next change of primary it became a follower of the old source again, and the five writes that it had acknowledged were gone, with no error.
+Another model tested it on real processes, and called the find `forced-after-return-loses-all`. In three runs of three the forced owner became a follower again, and in one of them it lost writes. The heir returned the writes, the old source was cut off before the heir had copied its image, and the heir was promoted by force. At its next change of primary it became a follower of the old source again, and the five writes that it had acknowledged were gone, with no error.
 
 The return was recorded with a timeline two above the heir's log, a force goes up by one, and `LogTail.isBefore` compares only timelines. So the next `Lead` took the forced owner for a log that had lost its release. By reading, any takeover during that copy also left the heir unable to be forced.
 
 That comparison is easy to mend. But the bug that the return cures is an outage, which `promote --accept-data-loss` ends, and the return is a third way to become the owner that no model has checked. We had landed it on four scenarios. **Model it in Spin first,** with forced promotions, takeovers and old disks on both sides, and then take the code from the commit "Have an heir that lost its promotion return the writes".
+
+`known-issues/run heir-forgets-promotion` shows the outage, and is expected to fail.

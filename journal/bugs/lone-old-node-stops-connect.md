@@ -7,3 +7,5 @@
 **Cause, by reading.** The clients pass over a seed only if its status has `deposed_after_seq`, and a group without a primary never records that.
 
 **Fix to try.** When seeds name two clusters, choose the one that has the other among its ancestors.
+
+**Test.** `known-issues/run lone-old-node-stops-connect`, which is expected to fail.
