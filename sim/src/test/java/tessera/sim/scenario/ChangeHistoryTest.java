@@ -129,9 +129,13 @@ class ChangeHistoryTest extends Scenario {
               IntStream.range(0, 100)
                   .mapToObj(i -> "{'put':{'id':'%s-%d'}}".formatted(prefix, i))
                   .collect(joining("\n")));
+      if (p.store().disk().takesOnlyDeletes()) {
+        cluster.runFor(A_WHILE); // Merges may end the shortage.
+      }
     }
     Mirror mirror = mirrorOf(p, "{}");
     assertThat(send("{'delete':{'id':'first'}}")).isInstanceOf(Saved.class);
+    assertThat(p.store().disk().takesOnlyDeletes()).as("the disk is still short").isTrue();
     assertUnknown(mirror, p);
     assertThat(runsOf(p)).isEmpty();
   }
