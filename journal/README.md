@@ -274,6 +274,7 @@ An entry describes the code of its day, and older ones use [old class names](ren
 - [The last check of 0.5.0](final-check-of-0.5.0.md)
 - [The last check of 0.6.0: the promises](final-check-of-0.6.0.md)
 - [What 0.6.0 aimed at, and what it missed](what-0.6.0-missed.md)
+- [Review of the tests that were changed for 0.7.0](review-of-tests-changed-for-0.7.0.md)
 - [The first fixes of 0.7.0: what testing them showed, and what is left](first-fixes-of-0.7.0.md)
 - [Trying to break the fixes of the losses](testing-the-fixes-of-losses.md)
 - [Testing the health policy](testing-the-health-policy.md)

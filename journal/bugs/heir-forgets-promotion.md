@@ -29,4 +29,4 @@ The return was recorded with a timeline two above the heir's log, a force goes u
 
 That comparison is easy to mend. But the bug that the return cures is an outage, which `promote --accept-data-loss` ends, and the return is a third way to become the owner that no model has checked. We had landed it on four scenarios. **Model it in Spin first,** with forced promotions, takeovers and old disks on both sides, and then take the code from the commit "Have an heir that lost its promotion return the writes".
 
-`known-issues/run heir-forgets-promotion` shows the outage, and is expected to fail.
+`known-issues/run heir-forgets-promotion` shows the outage, and is expected to fail. There it comes about with no `recover`, from one old disk and two empty ones.

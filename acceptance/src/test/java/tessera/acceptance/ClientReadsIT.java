@@ -175,7 +175,10 @@ class ClientReadsIT extends WithEachClient {
           assertThat(cluster.seen)
               .filteredOn(request -> request.json().has("after"))
               .isNotEmpty()
-              .allMatch(resumed -> resumed.json().has("at") && !resumed.json().has("fresh"));
+              .allMatch(
+                  resumed ->
+                      resumed.json().path("at").asString().matches("t?5")
+                          && !resumed.json().has("fresh"));
 
           serve(cluster, whole -> endWith(whole, 410, "snapshot_expired"));
           client.result("export", "");

@@ -226,6 +226,22 @@ class ClientWritesIT extends WithEachClient {
         });
   }
 
+  @Test
+  void aKeyPastItsLifeIsNotCalledUnusedEvenIfTheClusterNamesNoLimit() {
+    each(
+        (cluster, client) -> {
+          cluster.script = request -> settled(request, KEY_LIFE_MILLIS, "");
+          assertThat(client.result("settle", "'key':'" + keyAged(0) + "'").isNull()).isTrue();
+          long tooLong = KEY_LIFE_MILLIS + 1;
+          for (String old :
+              List.of(
+                  "'key':'" + keyAged(tooLong) + "'",
+                  "'key':'theirs','first_try_ms':" + (System.currentTimeMillis() - tooLong))) {
+            assertThat(client.failure("settle", old)).as(old).isEqualTo("unknown");
+          }
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, KEY_LIFE_MILLIS})
   void aRepeatIsRefusedOnlyIfNoRecoveryHasGivenUpKeysSinceItsFirstTry(long keptMillis) {
@@ -419,12 +435,14 @@ class ClientWritesIT extends WithEachClient {
 
   /** Settles as a primary does that has no write under the key. */
   private static Script keysKeptFor(long millis) {
-    return request -> {
-      String[] age = request.target().split("age_ms=", -1);
-      boolean isKept = age.length > 1 && Long.parseLong(age[1]) <= millis;
-      String members = "'keys_kept_ms':%d,'never_applied':%b".formatted(millis, isKept);
-      return answer(409, "{'code':'settled','remembered':true," + members + "}");
-    };
+    return request -> settled(request, millis, "'keys_kept_ms':" + millis + ",");
+  }
+
+  private static Answer settled(FakeCluster.Seen request, long keptMillis, String members) {
+    String[] age = request.target().split("age_ms=", -1);
+    boolean isKept = age.length > 1 && Long.parseLong(age[1]) <= keptMillis;
+    return answer(
+        409, "{'code':'settled','remembered':true," + members + "'never_applied':" + isKept + "}");
   }
 
   private static Script settling(Script settles) {
