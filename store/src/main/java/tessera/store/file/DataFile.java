@@ -201,6 +201,13 @@ public final class DataFile {
     swap = file;
   }
 
+  /** Lets that file go, unless a job is using this one. No state may have a segment in it. */
+  public void dropSwap() {
+    if (!isLeased()) {
+      swap = null;
+    }
+  }
+
   /** The file that has its journals, if they are swapped out. */
   Optional<DataFile> swap() {
     return Optional.ofNullable(swap).filter(_ -> memory().journals().isSwappedOut());

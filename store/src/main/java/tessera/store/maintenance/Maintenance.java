@@ -260,7 +260,23 @@ public final class Maintenance implements ExpectedData {
     manifestLog.log().needs().forEach(blob -> named.add(blob.name()));
     blobs.prune(named, needed);
     needed.addAll(kept.filesOfRevoked());
+    if (kept.pinnedBytes() == 0) {
+      filesPastTheirSegments().forEach(DataFile::dropSwap);
+    }
     context.directory().sweep(needed);
+  }
+
+  /** Files that the log has left, and which an idle store may keep for good for other parts. */
+  private Set<DataFile> filesPastTheirSegments() {
+    Checkpoint checkpoint = checkpointer.durable();
+    Set<DataFile> files = new HashSet<>(checkpoint.files());
+    manifestLog.log().files().forEach(files::remove);
+    kept.filesOfRevoked().forEach(files::remove);
+    checkpoint.manifest().allSegments().forEach(segment -> files.remove(segment.extent().file()));
+    checkpoint.manifest().parts().stream()
+        .filter(part -> part.id().kind().isSegment())
+        .forEach(part -> files.remove(part.extent().file()));
+    return files;
   }
 
   /** All that recovery would rest on, with no byte twice. */
