@@ -186,7 +186,7 @@ test("synonyms change at one snapshot", async () => {
 });
 
 test("a shop stores its own ranking", async () => {
-  const file = ["tree", "num_tree_per_iteration=1", "max_feature_idx=0", "Tree=0", "split_feature=0",
+  const file = ["tree", "version=v4", "num_tree_per_iteration=1", "max_feature_idx=0", "Tree=0", "split_feature=0",
     "threshold=12", "decision_type=2", "left_child=-1", "right_child=-2", "leaf_value=7 3", "end of trees"];
   const model = { params: { query: { name: "cheap" }, header: newKey() }, headers: { "Content-Type": "text/plain" } };
   await ok(api.PUT("/v1/config/models", { ...model, body: file.join("\n"), bodySerializer: (text) => text }));

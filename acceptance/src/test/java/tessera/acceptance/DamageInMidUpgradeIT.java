@@ -17,7 +17,7 @@ class DamageInMidUpgradeIT {
 
   @Test
   void theOldNodeTakesOverAndTheDamagedOneCopiesItsLog() throws Exception {
-    Release previous = Release.of(Release.FIFTH);
+    Release previous = Release.of(Release.SIXTH);
     try (var sites = new TwoSites(directory, 2)) {
       sites.init(previous);
       sites.start(NEAR, 1, previous, List.of());
