@@ -33,6 +33,7 @@ class RefinedSearchesIT extends InBothLayouts {
   private static final String MODEL =
       """
       tree
+      version=v4
       num_tree_per_iteration=1
       max_feature_idx=0
       Tree=0
