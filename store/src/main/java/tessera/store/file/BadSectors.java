@@ -1,5 +1,6 @@
 package tessera.store.file;
 
+import java.io.EOFException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import tessera.index.io.CorruptDataException;
@@ -59,7 +60,12 @@ public final class BadSectors {
     try {
       file.read(offset, into);
       return true;
-    } catch (CorruptDataException unreadable) {
+    } catch (CorruptDataException | UncheckedIOException unreadable) {
+      // An operator who copies a sound file over this one shortens it for a moment.
+      if (unreadable instanceof UncheckedIOException
+          && !(unreadable.getCause() instanceof EOFException)) {
+        throw unreadable;
+      }
       into.fill((byte) 0);
       return false;
     }
